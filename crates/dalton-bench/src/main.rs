@@ -10,7 +10,7 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use dalton_bench::report::Report;
 use dalton_bench::runner::{self, ScenarioSource};
-
+use dalton_bench::scenario::Scenario;
 use tracing::level_filters::LevelFilter;
 
 #[global_allocator]
@@ -63,11 +63,14 @@ enum Command {
         scenario: ScenarioArguments,
         /// Run the seeds FIRST to END - 1 in parallel, and list those that fail.
         #[arg(long, value_name = "FIRST..END", value_parser = sweep::parse_seeds)]
-        #[arg(conflicts_with_all = ["seed", "log", "json", "validator_count"])]
+        #[arg(conflicts_with_all = ["seed", "log", "json", "validator_count", "short_blocks"])]
         seeds: Option<std::ops::Range<u64>>,
         /// Enlarge the cluster to this many validators, with faults of the same share.
         #[arg(long, value_name = "COUNT")]
         validator_count: Option<usize>,
+        /// Use blocks of 50 ms, and the keys of the scenario's `short_blocks` table.
+        #[arg(long, conflicts_with = "validator_count")]
+        short_blocks: bool,
         /// Log the faults and the validators' messages down to this level, with their virtual times.
         #[arg(long, value_name = "LEVEL", default_value = "off")]
         log: LevelFilter,
@@ -138,10 +141,15 @@ fn run_command(command: Command) -> Result<Option<Report>> {
         Command::Run { scenario, data_directory, keep_logs } => {
             runner::run_scenario(&scenario.read_source()?, &data_directory, keep_logs).map(Some)
         }
-        Command::Simulate { scenario, validator_count, .. } => {
+        Command::Simulate { scenario, validator_count, short_blocks, .. } => {
             let source = scenario.read_source()?;
             let plan = match validator_count {
-                Some(validator_count) => source.create_resized_plan(validator_count)?,
+                Some(count) => {
+                    source.create_variant_plan(|text| Scenario::parse_resized(text, count))?
+                }
+                None if short_blocks => {
+                    source.create_variant_plan(Scenario::parse_with_short_blocks)?
+                }
                 None => source.create_plan()?,
             };
             Ok(Some(dalton_bench::simulator::simulate(plan, &mut |_, _, _| {})))

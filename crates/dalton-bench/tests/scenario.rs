@@ -78,7 +78,9 @@ fn every_cutoff_attack_without_later_readings_has_a_variant_with_them() {
             expect: Default::default(),
             expected_failures: Default::default(),
             failure_bounds: Default::default(),
+            intermittent_failures: Default::default(),
             resized: Default::default(),
+            short_blocks: Default::default(),
             ..scenario
         };
         assert_eq!(remove_expectations(variant), remove_expectations(original), "{variant_path}");

@@ -1,10 +1,13 @@
 //! Makes each scenario file a test in the simulator. A file passes if no guarantee is violated and
-//! its `[expect]` bounds hold, apart from its `expected_failures`, which must fail.
+//! its `[expect]` bounds hold, apart from its `expected_failures`, which must fail, and its
+//! `intermittent_failures`, which may.
 //!
 //! | Test name | Scenario |
 //! | --- | --- |
 //! | `small::NAME` | `tests/scenarios/NAME.toml` |
 //! | `resized::NAME` | The same with 64 validators |
+//! | `resized_slow::NAME` | Instead of that, if the run is too expensive for CI |
+//! | `short_blocks::NAME` | The same with 50 ms blocks, if it has a fault and the default interval |
 //! | `shipped::NAME` | `scenarios/NAME.toml`, if it has expected failures, attacks cutoffs or is `leader-failure` |
 
 mod common;
@@ -21,7 +24,7 @@ use dalton_bench::scenario::Scenario;
 use dalton_bench::simulator::simulate;
 use libtest_mimic::{Arguments, Failed, Trial};
 
-use self::common::check_failures;
+use self::common::{check_failures, list_failed_checks};
 use self::scenario_support::{read_resized_scenario, read_scenario};
 
 #[global_allocator]
@@ -31,6 +34,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SHARD_THREAD_COUNT: usize = 6;
 /// At the reference load, each simulated second takes about 25 CPU seconds.
 const LONG_SCENARIO_S: f64 = 15.0;
+/// With 64 validators, each simulated second takes at least 3 CPU seconds.
+const MAX_RESIZED_DURATION_S: f64 = 60.0;
 
 fn list_scenarios(directory: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -38,9 +43,9 @@ fn list_scenarios(directory: &str) -> Vec<PathBuf> {
 }
 
 fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), String> {
-    for name in &scenario.expected_failures {
+    for name in scenario.expected_failures.union(&scenario.intermittent_failures) {
         if scenario.expect.contains_key(name) && !scenario.failure_bounds.contains_key(name) {
-            return Err(format!("{name} is in expected_failures, but not in [failure_bounds]"));
+            return Err(format!("{name} is a known failure, but not in [failure_bounds]"));
         }
     }
     let figures = serde_json::to_value(report).unwrap();
@@ -59,7 +64,8 @@ fn check_scenario(scenario: Scenario) -> Result<(), Failed> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(SHARD_THREAD_COUNT).build()?;
     let report = pool.install(|| simulate(plan, &mut |_, _, _| {}));
     check_failure_bounds(&scenario, &report).map_err(|error| format!("{error}\n{report}"))?;
-    Ok(check_failures(&[report], &scenario.expected_failures)?)
+    let intermittent = &list_failed_checks(&report) & &scenario.intermittent_failures;
+    Ok(check_failures(&[report], &(&scenario.expected_failures | &intermittent))?)
 }
 
 fn create_trial(group: &str, path: PathBuf, read_file: fn(&Path) -> Scenario) -> Trial {
@@ -67,12 +73,24 @@ fn create_trial(group: &str, path: PathBuf, read_file: fn(&Path) -> Scenario) ->
     Trial::test(name, move || check_scenario(read_file(&path)))
 }
 
+fn is_slow_when_resized(scenario: &Scenario) -> bool {
+    scenario.warm_up_s + scenario.duration_s > MAX_RESIZED_DURATION_S
+}
+
 fn main() -> ExitCode {
     let mut trials = Vec::new();
     for path in list_scenarios("tests/scenarios") {
         trials.push(create_trial("small", path.clone(), read_scenario));
-        // Together these take over ten CPU hours in a release build.
-        let resized = create_trial("resized", path, |path| read_resized_scenario(path, 64));
+        let scenario = read_scenario(&path);
+        let has_fault = !(scenario.faults.is_empty() && scenario.byzantine.is_empty());
+        if has_fault && scenario.block_interval_ms == Scenario::default().block_interval_ms {
+            let trial = create_trial("short_blocks", path.clone(), |path| {
+                Scenario::parse_with_short_blocks(&fs::read_to_string(path).unwrap()).unwrap()
+            });
+            trials.push(trial.with_ignored_flag(true));
+        }
+        let group = if is_slow_when_resized(&scenario) { "resized_slow" } else { "resized" };
+        let resized = create_trial(group, path, |path| read_resized_scenario(path, 64));
         trials.push(resized.with_ignored_flag(true));
     }
     for path in list_scenarios("../../scenarios") {

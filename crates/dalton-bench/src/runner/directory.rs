@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::byzantine::find_chain_name;
 use crate::plan::Plan;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, ScenarioError};
 
 const RUN_FILE: &str = "run.json";
 /// Covers every file that this crate adds to the layout.
@@ -49,9 +49,12 @@ impl ScenarioSource {
         Ok(Arc::new(Plan::new(self.parse_scenario()?).with_context(|| self.describe_failure())?))
     }
 
-    /// See [`Scenario::parse_resized`].
-    pub fn create_resized_plan(&self, validator_count: usize) -> Result<Arc<Plan>> {
-        let plan = Scenario::parse_resized(&self.text, validator_count).and_then(|scenario| {
+    /// `parse_text` selects a variant of the scenario, as [`Scenario::parse_resized`] does.
+    pub fn create_variant_plan(
+        &self,
+        parse_text: impl FnOnce(&str) -> Result<Scenario, ScenarioError>,
+    ) -> Result<Arc<Plan>> {
+        let plan = parse_text(&self.text).and_then(|scenario| {
             Plan::new(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
         });
         Ok(Arc::new(plan.with_context(|| self.describe_failure())?))

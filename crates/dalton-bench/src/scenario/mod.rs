@@ -21,9 +21,12 @@ pub use network::NetworkConfig;
 pub use sealed_auctions::SealedAuctionConfig;
 pub use selector::Selector;
 use serde::Deserialize;
+use toml::{Table, Value};
 pub(crate) use validation::check_range;
 
 use crate::byzantine::Behaviour;
+
+const SHORT_BLOCK_INTERVAL_MS: u64 = 50;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
@@ -66,10 +69,14 @@ pub struct Scenario {
     pub expect: BTreeMap<String, Bounds>,
     /// The guarantees and `expect` fields that a known issue breaks. Only the tests read this.
     pub expected_failures: BTreeSet<String>,
-    /// The bounds that hold despite `expected_failures`, so that the issue cannot grow unnoticed.
+    /// Those that it breaks only in some seeds. They may pass.
+    pub intermittent_failures: BTreeSet<String>,
+    /// The bounds that hold despite those failures, so that the issue cannot grow unnoticed.
     pub failure_bounds: BTreeMap<String, Bounds>,
     /// The keys that [`Self::parse_resized`] replaces.
-    pub resized: toml::Table,
+    pub resized: Table,
+    /// The keys that [`Self::parse_with_short_blocks`] replaces.
+    pub short_blocks: Table,
 }
 
 impl Default for Scenario {
@@ -96,8 +103,10 @@ impl Default for Scenario {
             chaos: None,
             expect: BTreeMap::new(),
             expected_failures: BTreeSet::new(),
+            intermittent_failures: BTreeSet::new(),
             failure_bounds: BTreeMap::new(),
-            resized: toml::Table::new(),
+            resized: Table::new(),
+            short_blocks: Table::new(),
         }
     }
 }
@@ -106,6 +115,31 @@ impl Scenario {
     /// Parses the syntax only. [`crate::plan::Plan::new`] validates the values.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
         Ok(toml::from_str(text).map_err(Box::new)?)
+    }
+
+    /// Parses `text` with blocks of 50 ms and the keys of its `[short_blocks]` table.
+    pub fn parse_with_short_blocks(text: &str) -> Result<Self, ScenarioError> {
+        let mut scenario = Self::parse_with_overrides(text, Self::parse(text)?.short_blocks)?;
+        let factor = SHORT_BLOCK_INTERVAL_MS as f64 / scenario.block_interval_ms as f64;
+        if let Some(Bounds { min, max }) = scenario.expect.get_mut("block_interval_mean_ms") {
+            min.iter_mut().chain(max).for_each(|bound| *bound *= factor);
+        }
+        Ok(Self { block_interval_ms: SHORT_BLOCK_INTERVAL_MS, ..scenario })
+    }
+
+    fn parse_with_overrides(text: &str, overrides: Table) -> Result<Self, ScenarioError> {
+        let mut table: Table = toml::from_str(text).map_err(Box::new)?;
+        merge_tables(&mut table, overrides);
+        Ok(table.try_into().map_err(Box::new)?)
+    }
+}
+
+fn merge_tables(table: &mut Table, overrides: Table) {
+    for (key, value) in overrides {
+        match (table.get_mut(&key), value) {
+            (Some(Value::Table(inner)), Value::Table(value)) => merge_tables(inner, value),
+            (_, value) => drop(table.insert(key, value)),
+        }
     }
 }
 

@@ -4,7 +4,6 @@
 //! faults. So a fault that takes the quorum from the small cluster takes it from the large one too.
 
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
-use toml::{Table, Value};
 
 use super::{FaultKind, Scenario, ScenarioError, check_range};
 use crate::plan::Plan;
@@ -12,9 +11,7 @@ use crate::plan::Plan;
 impl Scenario {
     /// Parses `text` with the keys of its `[resized]` table, and enlarges it to `validator_count`.
     pub fn parse_resized(text: &str, validator_count: usize) -> Result<Self, ScenarioError> {
-        let mut table: Table = toml::from_str(text).map_err(Box::new)?;
-        merge_tables(&mut table, Self::parse(text)?.resized);
-        let mut scenario: Self = table.try_into().map_err(Box::new)?;
+        let mut scenario = Self::parse_with_overrides(text, Self::parse(text)?.resized)?;
         if scenario.chaos.is_some() {
             let message = "a scenario with [chaos] cannot be resized; set chaos.validator_count";
             return Err(ScenarioError::Invalid(message.to_owned()));
@@ -36,15 +33,6 @@ impl Scenario {
                 .faults
                 .iter()
                 .any(|fault| matches!(fault.kind, FaultKind::BandwidthLimit { .. }))
-    }
-}
-
-fn merge_tables(table: &mut Table, overrides: Table) {
-    for (key, value) in overrides {
-        match (table.get_mut(&key), value) {
-            (Some(Value::Table(inner)), Value::Table(value)) => merge_tables(inner, value),
-            (_, value) => drop(table.insert(key, value)),
-        }
     }
 }
 
