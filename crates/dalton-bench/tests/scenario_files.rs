@@ -19,7 +19,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use dalton_bench::plan::Plan;
-use dalton_bench::report::Report;
+use dalton_bench::report::{AttackFigures, Report};
 use dalton_bench::scenario::Scenario;
 use dalton_bench::simulator::simulate;
 use libtest_mimic::{Arguments, Failed, Trial};
@@ -36,6 +36,8 @@ const SHARD_THREAD_COUNT: usize = 6;
 const LONG_SCENARIO_S: f64 = 15.0;
 /// With 64 validators, each simulated second takes at least 3 CPU seconds.
 const MAX_RESIZED_DURATION_S: f64 = 60.0;
+/// These count what an attack achieved, and not that it occurred.
+const ATTACK_OUTCOME_NAMES: [&str; 2] = ["omitted_bid_count", "future_vote_count"];
 
 fn list_scenarios(directory: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -58,19 +60,40 @@ fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), Stri
     Ok(())
 }
 
-fn check_scenario(scenario: Scenario) -> Result<(), Failed> {
+/// A variant must not pass because an attack or an outage of the file as written did not occur.
+fn check_faults_occurred(original: &Report, variant: &Report) -> Result<(), String> {
+    let attacks = serde_json::to_value(AttackFigures::default()).unwrap();
+    let attack_names = attacks.as_object().unwrap().keys().map(String::as_str);
+    let attack_names = attack_names.filter(|name| !ATTACK_OUTCOME_NAMES.contains(name));
+    let figures = [original, variant].map(|report| serde_json::to_value(report).unwrap());
+    for name in attack_names.chain(["injected_fault_count", "quorum_required_judged_count"]) {
+        if figures.each_ref().map(|it| it[name].as_u64() > Some(0)) == [true, false] {
+            return Err(format!("{name} is 0, but {} in the file as written", figures[0][name]));
+        }
+    }
+    Ok(())
+}
+
+fn simulate_scenario(scenario: &Scenario) -> Result<Report, Failed> {
     let plan = Arc::new(Plan::new(scenario.clone())?);
     // In a shared pool, a thread that waits for a shard would start another whole scenario.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(SHARD_THREAD_COUNT).build()?;
-    let report = pool.install(|| simulate(plan, &mut |_, _, _| {}));
-    check_failure_bounds(&scenario, &report).map_err(|error| format!("{error}\n{report}"))?;
+    Ok(pool.install(|| simulate(plan, &mut |_, _, _| {})))
+}
+
+fn check_scenario(original: &Scenario, scenario: &Scenario) -> Result<(), Failed> {
+    let report = simulate_scenario(scenario)?;
+    if scenario != original {
+        check_faults_occurred(&simulate_scenario(original)?, &report)?;
+    }
+    check_failure_bounds(scenario, &report).map_err(|error| format!("{error}\n{report}"))?;
     let intermittent = &list_failed_checks(&report) & &scenario.intermittent_failures;
     Ok(check_failures(&[report], &(&scenario.expected_failures | &intermittent))?)
 }
 
 fn create_trial(group: &str, path: PathBuf, read_file: fn(&Path) -> Scenario) -> Trial {
     let name = format!("{group}::{}", path.file_stem().unwrap().display());
-    Trial::test(name, move || check_scenario(read_file(&path)))
+    Trial::test(name, move || check_scenario(&read_scenario(&path), &read_file(&path)))
 }
 
 fn is_slow_when_resized(scenario: &Scenario) -> bool {

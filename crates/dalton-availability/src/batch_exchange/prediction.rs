@@ -22,7 +22,9 @@ impl BatchExchange {
         is_prefetching: bool,
     ) -> Vec<MissingBatches<'a>> {
         let max_height = chain.get_committed_height().add_blocks(MAX_EXECUTION_DEPTH);
-        let blocks = chain.iter_pending_blocks().take_while(|block| is_prefetching || block.proposal.height <= max_height);
+        let blocks = chain
+            .iter_pending_blocks()
+            .take_while(|block| is_prefetching || block.proposal.height <= max_height);
         let mut supported = blocks.clone().flat_map(|block| &block.derivation.supported_batches);
         if !supported.any(|id| self.pool.is_missing(id)) {
             return Vec::new();
