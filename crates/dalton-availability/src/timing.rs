@@ -52,6 +52,8 @@ pub const MAX_REORDER_DELAY: Duration = Duration::from_millis(80);
 pub const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// A near peer has this long, plus a round trip, to answer a request for a chunk.
 pub const REPAIR_ALLOWANCE: Duration = Duration::from_millis(8);
+/// The owner answers a request for a chunk sooner than this, unless its link cannot carry the stream.
+pub const STALLED_REPAIR_DURATION: Duration = Duration::from_millis(400);
 /// A relay has failed if its copy of a chunk arrives later than this after the gap was noticed.
 pub const MAX_RELAY_LATENESS: Duration = Duration::from_millis(100);
 pub const RELAY_EXCLUSION: Duration = Duration::from_secs(60);

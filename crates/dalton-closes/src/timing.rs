@@ -14,6 +14,8 @@ pub const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
 pub const INQUIRY_ALLOWANCE: Duration = Duration::from_millis(300);
 /// A lagging validator casts no regular time vote for this long after the others have committed.
 pub const ABSTENTION_PERIOD: Duration = Duration::from_millis(450);
+/// A validator whose links do not carry the batches casts no vote at one close in this time.
+pub const STARVED_ABSTENTION_PERIOD_MS: u64 = 300;
 
 // Selecting time votes
 

@@ -376,7 +376,7 @@ fn a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_rep
     let (view, leader) = fixture.iter_views().next().unwrap();
     fixture.start_view(view, None);
     let target = fixture.propose_first_block(view, leader);
-    let create_echo = |sent_at| {
+    let create_echo = |sent_at: MonotonicTime| {
         Message::ContactEcho(dalton_consensus::ContactEcho {
             nonce: sent_at.0 as u32,
             received_bits: 1,

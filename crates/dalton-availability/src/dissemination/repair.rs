@@ -22,7 +22,7 @@ use super::{ChunkId, Dissemination, StreamMessage, send_message};
 use crate::Environment;
 use crate::timing::{
     BACKLOGGED_LINK_DELAY, BUSY_QUEUE_DELAY, MAX_AWAITED_ROUND_TRIP, MAX_RELAY_LATENESS,
-    MAX_REORDER_DELAY, MIN_REORDER_DELAY, REPAIR_ALLOWANCE, TICK_INTERVAL,
+    MAX_REORDER_DELAY, MIN_REORDER_DELAY, REPAIR_ALLOWANCE, STALLED_REPAIR_DURATION, TICK_INTERVAL,
 };
 
 const NEAR_SOURCE_COUNT: usize = 2;
@@ -143,6 +143,12 @@ impl Dissemination {
             Some(_) if is_new => self.last_repair_at = Some(received_at),
             _ => {}
         }
+    }
+
+    /// Yields the owners of the chunks that have been missing for [`STALLED_REPAIR_DURATION`].
+    pub fn iter_stalled_owners(&self, now: MonotonicTime) -> impl Iterator<Item = ValidatorIndex> {
+        let is_stalled = move |repair: &Repair| repair.noticed_at + STALLED_REPAIR_DURATION <= now;
+        self.store.iter_owners(move |stream| stream.missing.values().next().is_some_and(is_stalled))
     }
 
     /// Chooses the candidates for the distant source of each repair.

@@ -183,6 +183,15 @@ impl ChunkStore {
         size_bytes.try_into().unwrap_or(u32::MAX)
     }
 
+    /// Yields the owners of the streams for which `is_selected` holds.
+    pub fn iter_owners(
+        &self,
+        is_selected: impl Fn(&Stream) -> bool,
+    ) -> impl Iterator<Item = ValidatorIndex> {
+        let owners = (0..).map(ValidatorIndex).zip(&self.0);
+        owners.filter(move |(_, streams)| streams.iter().any(&is_selected)).map(|(owner, _)| owner)
+    }
+
     pub fn remove_owner(&mut self, owner: ValidatorIndex) {
         self.0[owner.to_usize()] = Default::default();
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dalton_availability::VoteKind;
-use dalton_closes::{CloseMessage, list_unextendable_bids};
+use dalton_closes::{Abstention, CloseMessage, list_unextendable_bids};
 use dalton_types::replica::{ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
     Application, BidStatement, CUTOFF_GUARD_MS, CorrectedReading, MonotonicTime, TimeReading,
@@ -42,7 +42,8 @@ impl<A: Application> Replica<A> {
             self.chain.get_schedule().find_latest_close(handled_close_ms, timestamp_ms)?;
         let is_cutoff_close = self.chain.get_schedule().is_cutoff_close(close_ms);
         if !is_cutoff_close
-            && (self.abstention.is_active(reading.monotonic) || self.is_close_dispensable(close_ms))
+            && (self.is_abstaining(reading.monotonic, close_ms)
+                || self.is_close_dispensable(close_ms))
         {
             self.time_voter.pass_close(close_ms);
             return None;
@@ -95,6 +96,12 @@ impl<A: Application> Replica<A> {
             && self.time_voter.iter_closes().count() as u64 >= MAX_LAG_BLOCKS
             && !(close_ms.0 % (lifetime_ms / 2) < parameters.block_interval_ms
                 && has_unexpired_bid())
+    }
+
+    fn is_abstaining(&self, now: MonotonicTime, close_ms: Timestamp) -> bool {
+        let stalled_owners = self.batches.dissemination.iter_stalled_owners(now);
+        self.abstention.is_active(now)
+            || Abstention::is_close_passed(&self.env, close_ms, stalled_owners)
     }
 
     fn send_time_votes(&mut self, votes: TimeVoteSet) {
