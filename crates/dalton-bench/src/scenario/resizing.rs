@@ -37,14 +37,27 @@ impl Scenario {
 }
 
 /// Returns the group of each validator. The groups have equal sizes, except that a Byzantine coalition
-/// that could not have another member in `original` gets as many as the large cluster tolerates.
+/// that could not have another member in `original` gets as many as the large cluster tolerates, after each
+/// `restake` too.
 fn assign_groups(original: &Plan, validator_count: usize) -> Vec<ValidatorIndex> {
     let (honest, byzantine) = (original.get_honest(), original.byzantine);
     let is_maximal = honest.iter_indexes().all(|index| !original.is_quorum(honest - index.into()));
+    let mut faults = original.scenario.faults.clone();
+    faults.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
     let is_tolerated = |groups: &[ValidatorIndex]| {
         let get_stake = |group: &ValidatorIndex| original.validators[group.to_usize()].stake.0;
-        let byzantine_groups = groups.iter().filter(|&&group| byzantine.contains(group));
-        3 * byzantine_groups.map(get_stake).sum::<u64>() < groups.iter().map(get_stake).sum()
+        let mut stakes: Vec<_> = groups.iter().map(get_stake).collect();
+        let has_honest_quorum = |stakes: &[u64]| {
+            let liars = groups.iter().zip(stakes).filter(|&(&group, _)| byzantine.contains(group));
+            3 * liars.map(|(_, stake)| stake).sum::<u64>() < stakes.iter().sum()
+        };
+        has_honest_quorum(&stakes)
+            && faults.iter().all(|fault| {
+                if let FaultKind::Restake { validator, stake } = fault.kind {
+                    stakes[usize::from(validator)] = stake;
+                }
+                has_honest_quorum(&stakes)
+            })
     };
     let create_groups = |added_byzantine_count| {
         let added_byzantine = byzantine.iter_indexes().cycle().take(added_byzantine_count);
@@ -88,6 +101,16 @@ mod tests {
                 assert_eq!(resized.is_quorum(members), original.is_quorum(groups), "{groups:?}");
             }
         }
+    }
+
+    #[test]
+    fn the_coalition_stays_below_a_third_of_the_stake_after_a_restake() {
+        let [_, resized] = create_plans(
+            "validators.count = 5\n\
+             byzantine = [{ behaviour = 'withheld_votes', validators = [0] }]\n\
+             faults = [{ at_s = 1, kind = 'restake', validator = 1, stake = 0 }]",
+        );
+        assert_eq!(resized.byzantine.get_count(), 20);
     }
 
     #[test]
