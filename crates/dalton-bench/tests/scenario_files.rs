@@ -35,7 +35,15 @@ const SHARD_THREAD_COUNT: usize = 6;
 /// At the reference load, each simulated second takes about 25 CPU seconds.
 const LONG_SCENARIO_S: f64 = 15.0;
 /// With 64 validators, each simulated second takes at least 3 CPU seconds.
-const MAX_RESIZED_DURATION_S: f64 = 60.0;
+const MAX_RESIZED_DURATION_S: f64 = 36.0;
+/// Prefixes of the shorter scenarios that then take over 6 CPU minutes or 8 GB.
+const SLOW_RESIZED_NAMES: [&str; 5] = [
+    "catch-up-under-flood",
+    "cutoff-peak",
+    "junk-votes",
+    "network-uplink-collapse",
+    "single-holder-dense-cutoffs",
+];
 /// These count what an attack achieved, and not that it occurred.
 const ATTACK_OUTCOME_NAMES: [&str; 2] = ["omitted_bid_count", "future_vote_count"];
 
@@ -96,8 +104,10 @@ fn create_trial(group: &str, path: PathBuf, read_file: fn(&Path) -> Scenario) ->
     Trial::test(name, move || check_scenario(&read_scenario(&path), &read_file(&path)))
 }
 
-fn is_slow_when_resized(scenario: &Scenario) -> bool {
+fn is_slow_when_resized(path: &Path, scenario: &Scenario) -> bool {
+    let name = path.file_stem().unwrap().to_string_lossy();
     scenario.warm_up_s + scenario.duration_s > MAX_RESIZED_DURATION_S
+        || SLOW_RESIZED_NAMES.iter().any(|prefix| name.starts_with(prefix))
 }
 
 fn main() -> ExitCode {
@@ -112,7 +122,7 @@ fn main() -> ExitCode {
             });
             trials.push(trial.with_ignored_flag(true));
         }
-        let group = if is_slow_when_resized(&scenario) { "resized_slow" } else { "resized" };
+        let group = if is_slow_when_resized(&path, &scenario) { "resized_slow" } else { "resized" };
         let resized = create_trial(group, path, |path| read_resized_scenario(path, 64));
         trials.push(resized.with_ignored_flag(true));
     }
