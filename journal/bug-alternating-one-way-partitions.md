@@ -71,3 +71,19 @@ It does equal a network whose switch at the eastern end works in both directions
 
 **Tests.** `alternating-one-way-partitions.toml` (10 forbidden commits, now none) and `a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_repeated`.
 `overlapping-one-way-partitions.toml` remains an expected failure. Its blocks have a quorum's signatures, so agreement and durability hold.
+
+## Bursts of loss in a bare quorum
+
+Only the probe's own delivery rules out two-way partitions. So an echo now also reports which of the last 32 probes arrived, and an eighth of the quorum may report a probe that way.
+That halves the directions that must work together. Clusters of up to 10 equal validators keep the old rule. The cost: one-way partitions that mute an eighth of the quorum at a time no longer stop commits.
+
+`bare-quorum-loss-bursts.toml` with 44 of 64 validators, one run each:
+
+| Rule | Median commit lag | Longest gap | View changes |
+| --- | --- | --- | --- |
+| Every echo of one probe | 6,878 ms | 11,968 ms | 11 |
+| Later echoes count, with a window of 8 probes | 1,749 ms | 4,013 ms | 12 |
+
+**Still open.** Each phase waits up to 0.5 s for a retransmission on some link, because a vote's copy leaves within the same burst. The timeouts do not allow for that, so views fail. Later copies were not tried.
+
+**Two bytes mattered.** The first version made a probe 12 bytes instead of 10, and `overload-links-fivefold` then left a validator unconfirmed in 4 of 6 seeds instead of none. That was not traced. The sizes are now unchanged.

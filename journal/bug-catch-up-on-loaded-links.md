@@ -39,3 +39,6 @@ Some seeds also end with uncertified transactions: six before, and five now.
 
 **A second bound was raised.** After the vote repetitions were undone, seed 9 paused for 4,530 ms. The bound for seeds 2 to 13 went from 4 s to 6.5 s.
 Seeds 14 to 61 reached 5.7 s before that commit and 6.5 s with it.
+
+**What a fix would need.** Votes and acknowledgements leave about 360 KB/s for the backlog, so it takes 18 of the 20 s on links that never idle. In a trace the validator gained nothing for 16 s, while the clients were refused
+and resent 3,097 transfers. Only slowing the transfers during any catch-up would give a margin, and one liar could then claim a catch-up to slow everyone. That was not built.
