@@ -37,11 +37,13 @@ const LONG_SCENARIO_S: f64 = 15.0;
 /// With 64 validators, each simulated second takes at least 3 CPU seconds.
 const MAX_RESIZED_DURATION_S: f64 = 36.0;
 /// Prefixes of the shorter scenarios that then take over 6 CPU minutes or 8 GB.
-const SLOW_RESIZED_NAMES: [&str; 5] = [
+const SLOW_RESIZED_NAMES: [&str; 7] = [
     "catch-up-under-flood",
     "cutoff-peak",
     "junk-votes",
     "network-uplink-collapse",
+    "overload-links",
+    "reconnection-with-backlog",
     "single-holder-dense-cutoffs",
 ];
 /// These count what an attack achieved, and not that it occurred.
