@@ -206,6 +206,21 @@ fn no_batch_is_censored_with_the_votes_of_a_validator_that_its_owner_cannot_reac
     assert_eq!(omitted_count, 0, "{omitted_count} of {} batches never committed", flushed.len());
 }
 
+/// At 20% loss, a voter often keeps up with the blocks because its own votes keep them small.
+#[test]
+fn lossy_voters_enable_no_lasting_censorship_with_short_blocks() {
+    let mut scenario =
+        read_scenario(Path::new("tests/scenarios/censorship-with-lossy-voters.toml"));
+    (scenario.block_interval_ms, scenario.warm_up_s, scenario.duration_s) = (50, 2.0, 11.0);
+    let fault = "at_s = 1, duration_s = 9, kind = 'packet_loss', loss_percent = 20";
+    let text = format!("faults = [{{ {fault}, validators.range = [10, 12] }}]");
+    scenario.faults = Scenario::parse(&text).unwrap().faults;
+    let reports = simulate_seeds(&scenario, 1..7);
+    assert_only_allowed_failures(&reports, &["latency_p99_ms"]);
+    let p99s_ms: Vec<_> = reports.iter().map(|report| report.latency_p99_ms.unwrap()).collect();
+    assert!(p99s_ms.iter().all(|&p99_ms| p99_ms <= 3000.0), "latency_p99_ms is {p99s_ms:?}");
+}
+
 /// Returns the report, and a hash of every observation with its time.
 fn record_run(scenario: &Scenario, seed: u64, thread_count: usize) -> (Report, u64) {
     let plan = Plan::new(Scenario { seed, ..scenario.clone() }).unwrap();
