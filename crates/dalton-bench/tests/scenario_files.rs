@@ -36,9 +36,11 @@ const SHARD_THREAD_COUNT: usize = 6;
 const LONG_SCENARIO_S: f64 = 15.0;
 /// With 64 validators, each simulated second takes at least 3 CPU seconds.
 const MAX_RESIZED_DURATION_S: f64 = 36.0;
-/// Prefixes of the shorter scenarios that then take over 6 CPU minutes or 8 GB.
-const SLOW_RESIZED_NAMES: [&str; 7] = [
-    "catch-up-under-flood",
+/// Prefixes of the shorter scenarios whose traffic then takes many CPU minutes or gigabytes.
+const SLOW_RESIZED_NAMES: [&str; 9] = [
+    "bids-after-pause-on-slow-links",
+    "catch-up-",
+    "peak-transfer-burst",
     "cutoff-peak",
     "junk-votes",
     "network-uplink-collapse",
@@ -46,8 +48,9 @@ const SLOW_RESIZED_NAMES: [&str; 7] = [
     "reconnection-with-backlog",
     "single-holder-dense-cutoffs",
 ];
-/// These count what an attack achieved, and not that it occurred.
-const ATTACK_OUTCOME_NAMES: [&str; 2] = ["omitted_bid_count", "future_vote_count"];
+/// These depend on an attack's success or on the order of the leaders, so only `[expect]` requires them.
+const OPTIONAL_ATTACK_NAMES: [&str; 4] =
+    ["attacked_cutoff_count", "withheld_proposal_count", "omitted_bid_count", "future_vote_count"];
 
 fn list_scenarios(directory: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -74,7 +77,7 @@ fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), Stri
 fn check_faults_occurred(original: &Report, variant: &Report) -> Result<(), String> {
     let attacks = serde_json::to_value(AttackFigures::default()).unwrap();
     let attack_names = attacks.as_object().unwrap().keys().map(String::as_str);
-    let attack_names = attack_names.filter(|name| !ATTACK_OUTCOME_NAMES.contains(name));
+    let attack_names = attack_names.filter(|name| !OPTIONAL_ATTACK_NAMES.contains(name));
     let figures = [original, variant].map(|report| serde_json::to_value(report).unwrap());
     for name in attack_names.chain(["injected_fault_count", "quorum_required_judged_count"]) {
         if figures.each_ref().map(|it| it[name].as_u64() > Some(0)) == [true, false] {

@@ -54,21 +54,26 @@ impl SendBuffer {
 #[cfg(test)]
 mod tests {
     use dalton_consensus::Message;
-    use dalton_types::{MonotonicTime, ValidatorIndex, encode};
+    use dalton_types::{ValidatorIndex, encode};
 
     use super::*;
 
     #[test]
     fn copies_share_a_frame_and_each_peer_gets_all_of_its_messages_in_order() {
-        let create_probe = |time| PeerMessage::from(Message::ContactProbe(MonotonicTime(time)));
+        let create_probe = |sequence| {
+            PeerMessage::from(Message::ContactProbe(dalton_consensus::ContactProbe {
+                nonce: 0,
+                sequence,
+            }))
+        };
         let mut buffer = SendBuffer::default();
-        for (peer, time) in [(1, 10), (2, 10), (2, 10), (3, 20), (3, 10)] {
-            buffer.add_message(ValidatorIndex(peer).into(), create_probe(time));
+        for (peer, sequence) in [(1, 10), (2, 10), (2, 10), (3, 20), (3, 10)] {
+            buffer.add_message(ValidatorIndex(peer).into(), create_probe(sequence));
         }
         let expected = [(&[1, 2][..], 10), (&[2], 10), (&[3], 20), (&[3], 10)];
-        let expected = expected.map(|(peers, time)| {
+        let expected = expected.map(|(peers, sequence)| {
             let peers = peers.iter().copied().map(ValidatorIndex).collect();
-            (peers, Priority::UrgentDatagram, encode(&create_probe(time)).into())
+            (peers, Priority::UrgentDatagram, encode(&create_probe(sequence)).into())
         });
         assert_eq!(buffer.frames, expected);
     }
