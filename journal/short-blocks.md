@@ -19,3 +19,29 @@ Probably the additional votes starve the batches on the lossy links, whose incom
 Validators now forget that distrust once leaders with more than `f` stake have failed in a row.
 
 **A wrong guess.** I first blamed those handovers on the limit of 100 late proposals, and measured it in time instead. Nothing changed, and it was not kept.
+
+## Second run
+
+202 scenarios ran again, and are now the tests `short_blocks::NAME`. Bounds that count closes are tripled in each file's `[short_blocks]` table, and two files name their first leader.
+
+**Censorship.** The guess above was half right. The lossy links carry less than the load at either interval. A voter that falls behind abstains, but in the traced seed one never did:
+the leader used its votes, so the blocks held only what it had. A validator whose streams from over `f` stake have stalled now passes one close in six. That block is complete, and the old rule takes over.
+
+| p99 in ms at 20% loss, seeds 1 to 6 | |
+| --- | --- |
+| Before | 1,261, 1,409, 913, 7,399, 7,902, 1,170 |
+| After, with other changes of the fetcher too | 1,286, 2,156, 1,513, 2,044, 1,786, 1,413 |
+
+The usual case got worse, and two seeds still miss 2 s. Owners with at most `f` stake do not trigger the rule, because liars could then make everyone skip closes.
+Three smaller scenarios with one starved voter did not reproduce the bug.
+
+**`quorum-needs-lagging-validator`** misses 3,000 blocks. The other `quorum-needs-*` scenarios passed already.
+
+| Change | Recovery, ms |
+| --- | --- |
+| None | 2,815 |
+| A window of 6,000 blocks instead of 2,048 | 2,004 to 2,055 |
+| That, and prefetching the batches of uncommitted proposals | 1,656 to 1,705 |
+
+**Open, and marked.** `catch-up-under-flood` pauses for 1.6 s, against a bound of 1. `liars-withhold-time-votes` skips 22 closes instead of 18, because a view times out just before the inquiry ends.
+`backlog-after-heavy-loss` and the 4 Mbit/s catch-up fail as they do with 150 ms.
