@@ -20,6 +20,8 @@ const MAX_SUCCESSOR_COUNT: u32 = 1;
 pub(super) struct Resumption {
     /// Since when the ready voters are a quorum. No earlier close needs to have a quorum of votes.
     ready_ms: Timestamp,
+    /// The own committed height at that time.
+    ready_height: Option<Height>,
     proposed_height: Height,
     /// Since when the leader could have proposed the next block.
     extendable_at: MonotonicTime,
@@ -31,6 +33,7 @@ impl Resumption {
     pub fn new(env: &Environment) -> Self {
         Self {
             ready_ms: env.now.to_timestamp(),
+            ready_height: None,
             proposed_height: Height(0),
             extendable_at: env.now.monotonic,
             votable_at: None,
@@ -65,9 +68,9 @@ impl ViewSynchronizer {
         }
         // No leader is faster than the catch-up of a voter that the quorum needs.
         let validators = &env.identity.context.validators;
+        let ready_height = *resumption.ready_height.get_or_insert(chain.get_committed_height());
         let current_voters = self.pacemaker.ready_voters.iter_indexes().filter(|&voter| {
-            self.get_known_status(env, chain, voter).committed_height
-                >= chain.get_committed_height()
+            self.get_known_status(env, chain, voter).committed_height >= ready_height
         });
         let is_votable = !chain.view_proposals.is_empty()
             && validators.sum_stake(current_voters) >= validators.get_quorum_stake();
