@@ -13,3 +13,15 @@ The first new block takes 1.6 s instead of 4.7 to 5.2 s (four seeds). A deeper p
 **Cost.** Transfers that arrive later in such a stall get the first new block's time, as after a pause. A stall with an uncommitted bid still builds the whole backlog.
 
 **Test.** `backlog-after-disk-stall.toml`.
+
+## With an uncommitted bid
+
+A bid needs only one block within its batch's lifetime of 2 s. So a stalled validator now votes only at the first close of each second, and only while a batch with a bid is unexpired.
+The claim above about a deeper pipeline was wrong: clients accept 63 descendants, and the pipeline used half of that. It now has 64 blocks, and a follower keeps 128 proposals.
+
+| Scenario | What applies | Drain before, ms | After |
+| --- | --- | --- | --- |
+| `no-commits-2min.toml`, two seeds | Not the sparse votes | 1,925 and 2,080 | 926 and 969 |
+| `backlog-after-disk-stall-with-bid.toml`, four seeds | Both | About 5,000 | 1,629 to 1,631 |
+
+Other stalls keep every close, up to 256. Byzantine leaders can cause those, and must not change a transfer's time that way; `stall-10s.toml` requires it.

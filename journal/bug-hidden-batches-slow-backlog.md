@@ -1,4 +1,4 @@
-# Hidden batches slow the drain of a backlog (open)
+# Hidden batches slow the drain of a backlog
 
 **Found by** chaos seed 730000461 (`recovery`), in the simulator.
 
@@ -29,4 +29,28 @@ Seeds 1 to 8 took 2.4 s on average, 2.1 s with the [one fetcher](one-fetcher.md)
 
 A liar that also changes its reading still replaces its vote, because an honest validator does that after a restart or a clock step. No scenario has that attack.
 
-**Tests.** `hidden-batches-in-backlog.toml`, `a_backlog_with_hidden_batches_drains_in_other_seeds` and `known_issue_hidden_batches_slow_a_backlog_in_some_seeds`.
+## The cause that remained
+
+Every batch of a block has listers with more than `f` stake, so one is honest. The fetcher asked one or two, and doubled that per timeout. In seed 18, each round
+of the backlog cost the leader or a follower several timeouts at near liars.
+
+After a timeout, or while commits pause, a batch now goes to listers with more than `f` stake, as far as its copies fit 16 KiB. The pipeline and the prefetch also cover 64 blocks.
+HIDDEN
+The first version did the same for blocks and for a catch-up. The copies filled the windows, and `quorum-needs-lagging-validator` took 2,004 ms instead of 1,704. A batch over 8 KiB still has only the doubling.
+
+## At a cutoff
+
+In seed 13 of `single-holder-distant-cutoff`, the leader fetched the holder's ids, then the further ids that the holder's report cited, and only then the batches. Its view ended as it proposed.
+
+| Change | Seeds 1 to 18 over 2 s | Median commit gap, ms |
+| --- | --- | --- |
+| None | 2 | 1,404 in seeds 1 to 40 |
+| Everyone requests the ids, and fetches what its resolved lists support | 3 | 1,441 |
+| Unresolved lists count too, and a new session repeats the id request | 0 | 964 |
+
+The second row gained nothing, because each liar's list also names a few slots that no honest vote does, and so stays unresolved. Seeds 1 to 40 now take at most 1,397 ms, and took up to 3,225.
+`chaos-successive-fetch-timeouts` takes at most 1,538 ms in those seeds, and took up to 2,497.
+
+**Not built.** The leader could send small hidden batches with its proposal. That would save the followers one round trip.
+
+**Tests.** `a_backlog_with_hidden_batches_drains_in_other_seeds`, `a_cutoff_with_one_distant_holder_commits_in_other_seeds` and `f_silent_holders_cost_small_batches_at_most_one_timeout`.
