@@ -104,7 +104,7 @@ fn a_distant_validator_restores_the_quorum_after_slow_links_in_other_seeds() {
 #[test]
 fn a_backlog_with_hidden_batches_drains_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/hidden-batches-in-backlog.toml"));
-    assert_only_allowed_failures(&simulate_seeds(&scenario, 18..30), &[]);
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 4..19), &[]);
 }
 
 #[test]

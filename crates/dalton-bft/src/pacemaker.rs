@@ -69,6 +69,8 @@ pub struct Pacemaker {
     has_seen_late_proposal: bool,
     slow_syncs: SlowSyncs,
     quorum_round_trip: Duration,
+    /// The round trip to a quorum of those that have voted for the last committed block.
+    voter_round_trip: Duration,
     queue_delay: Duration,
     is_overloaded: bool,
     /// When the reports are due for the last cutoff close that was next to commit.
@@ -94,6 +96,7 @@ impl Pacemaker {
             reports_due_at: now,
             is_cutoff_in_backlog: false,
             quorum_round_trip: Duration::ZERO,
+            voter_round_trip: Duration::ZERO,
             queue_delay: Duration::ZERO,
             is_overloaded: false,
         }
@@ -101,6 +104,11 @@ impl Pacemaker {
 
     pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
         self.quorum_round_trip = round_trip;
+    }
+
+    /// Near validators that cast no votes must not shorten the timeout.
+    pub fn set_voter_round_trip(&mut self, round_trip: Duration) {
+        self.voter_round_trip = round_trip.min(LONG_ROUND_TRIP);
     }
 
     /// Extends the timeout by a wait in the validators' queues, which no other leader would avoid.
@@ -331,7 +339,7 @@ impl Pacemaker {
     }
 
     fn get_base_timeout(&self) -> Duration {
-        PROCESSING_ALLOWANCE + ROUND_TRIP_COUNT * self.quorum_round_trip
+        PROCESSING_ALLOWANCE + ROUND_TRIP_COUNT * self.quorum_round_trip.max(self.voter_round_trip)
     }
 }
 

@@ -409,7 +409,10 @@ impl ViewSynchronizer {
 
 /// Returns the validators with no known vote for the last committed block or a later one. They
 /// hold at most `f` stake. A timeout after that commit, the votes of distant validators have arrived.
-fn list_inactive_voters(env: &Environment, chain: &ChainState<impl Application>) -> ValidatorMask {
+pub(super) fn list_inactive_voters(
+    env: &Environment,
+    chain: &ChainState<impl Application>,
+) -> ValidatorMask {
     let context = &env.identity.context;
     let certificate = chain.last_commit_certificate.as_ref();
     let Some(certificate) = certificate.filter(|votes| votes.target.epoch == context.epoch) else {

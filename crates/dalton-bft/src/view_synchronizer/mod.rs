@@ -313,6 +313,11 @@ impl ViewSynchronizer {
             self.pacemaker.set_quorum_round_trip(round_trip);
             env.recovery.set_quorum_round_trip(round_trip);
         }
+        let active_voters =
+            (ready_voters - leader_choice::list_inactive_voters(env, chain)).iter_indexes();
+        let active_round_trip =
+            env.peers.find_round_trip(active_voters, validators.get_quorum_stake());
+        self.pacemaker.set_voter_round_trip(active_round_trip.unwrap_or_default());
         if voter_round_trip.is_none() {
             self.pacemaker.postpone_deadline(env.now.monotonic);
             self.resumption = Some(Resumption::new(env));
