@@ -9,8 +9,11 @@
 | A leader that equivocates, or sends its proposals to just over `f` honest stake, kept the whole commit timeout | Each commit is due 425 ms and one round trip after a proposal or the previous commit | `selective-leader-after-outage.toml`: 3,061 ms without it, and at most 1,938 in 40 seeds with it |
 | Honest leaders that had failed for lack of a voter made the later liars' timeouts grow, and one liar led twice | Only runs of failures that every ready voter attended count. The latest `f` stake of failed leaders stays avoided | Chaos seed 900016: 9.4 s to 4.2 s, of which injected waits explain 2.2. Not measured alone |
 | A distant validator waited up to 570 ms for a proposal | 425 ms for all round trips up to 350 ms | About 50 ms with one silent leader and a cutoff. Not measured alone |
-| An honest proposal missed its deadline by milliseconds, and the view changed during its votes | Validators stay for 425 ms after such a proposal | Seen in two chaos traces. Only a unit test shows the change |
-| A configuration that committed in the backlog replaced the recovery leader by a liar | The first recovery leader starts each later configuration | The same |
+| A configuration that committed in the backlog replaced the recovery leader by a liar | The first recovery leader starts each later configuration | Seen in two chaos traces. Only a unit test shows the change |
+| Near liars that cast no votes halved the round trip in the commit timeout | It counts only those that voted for the last block | Seed 5 of `hidden-batches-in-backlog.toml` lost two honest leaders that way |
+
+Keeping a view for 425 ms after a late proposal was built and removed. Validators got that proposal at different times, entered the next view up to 440 ms apart,
+and so replaced its honest leader. Seed 6 of `hidden-batches-in-backlog.toml` took 2,776 ms with it.
 
 The first commit deadline restarted whenever a peer's status was behind, as it is after every commit. That took 2,259 ms.
 A status broadcast on becoming ready gained nothing in 32 directed scenarios, and was removed in "Keep a view for the votes on a late proposal".
@@ -36,7 +39,7 @@ In `chaos-seed-9200231.toml` a bare quorum restarts in two regions that are 165 
 | What an honest leader may need: a vote and the proposal, and one fetch for the cutoff | 0.43 to 0.75 |
 | The requests, the `NewView`, the proposal and two rounds of votes | 0.83 |
 
-A shorter deadline would replace honest leaders, and a liar follows in up to a third of those cases. NINE
+A shorter deadline would replace honest leaders, and a liar follows in up to a third of those cases. Seeds 1 to 40 miss 2 s eight times instead of ten, by up to 551 ms with one liar.
 This is a limit of the design, and no proof for other protocols.
 
 | Not built | Reason |

@@ -280,7 +280,7 @@ impl ViewSynchronizer {
     }
 
     /// Returns the time of the first close after the last committed block.
-    pub(super) fn find_next_close_time(
+    fn find_next_close_time(
         &self,
         env: &Environment,
         chain: &ChainState<impl Application>,

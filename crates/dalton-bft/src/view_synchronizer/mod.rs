@@ -96,8 +96,6 @@ pub struct ViewSynchronizer {
     requested_view: View,
     /// Until when a view with a quorum of requests is not entered, because a later one is echoed.
     echo_deadline: Option<MonotonicTime>,
-    /// Until when the view is kept for the votes on a proposal that has ended a pause.
-    voting_deadline: Option<MonotonicTime>,
     /// The view found in the log, in which this validator may already have proposed.
     recovered_view: View,
     /// The senders of a `Rejoin` in the block that started the epoch.
@@ -123,7 +121,6 @@ impl ViewSynchronizer {
             continued: None,
             requested_view: View(0),
             echo_deadline: None,
-            voting_deadline: None,
             recovered_view: View(0),
             rejoined_validators: ValidatorMask::EMPTY,
             pacemaker: Pacemaker::new(now),
@@ -224,21 +221,6 @@ impl ViewSynchronizer {
         }
     }
 
-    /// Call this before the proposal is added to `chain`.
-    ///
-    /// Requests cannot be withdrawn, so a proposal that narrowly missed its deadline would lose its votes
-    /// to the view change. The view is kept for those, which gains a Byzantine leader less than the
-    /// commit timeout that a timely proposal gives it.
-    pub fn handle_proposal(&mut self, env: &Environment, chain: &ChainState<impl Application>) {
-        let is_late =
-            self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain));
-        // A recovery leader is the faster way.
-        if is_late && chain.view_proposals.is_empty() && !self.is_recovery_leader_due(env, chain) {
-            let deadline = env.now.monotonic + self.pacemaker.get_proposal_delay();
-            self.voting_deadline.get_or_insert(deadline);
-        }
-    }
-
     pub fn handle_commit(
         &mut self,
         env: &Environment,
@@ -250,7 +232,6 @@ impl ViewSynchronizer {
         let closed_at = env.now.get_monotonic_time_at(time_ms);
         self.pacemaker.handle_commit(env.now.monotonic, closed_at, covered);
         if !self.pacemaker.has_backlog(env.now.monotonic, closed_at) {
-            self.voting_deadline = None;
             self.resumption.take_if(|resumption| resumption.precedes_block(time_ms));
         }
     }
@@ -366,12 +347,9 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
         reason: ViewChangeReason,
     ) {
-        use ViewChangeReason::{CommitOverdue, LeaderRequest, LeaderSilent, LeaderSlow};
         let view = chain.rules.get_view();
-        if !matches!(reason, CommitOverdue | LeaderRequest) {
-            self.voting_deadline = Some(env.now.monotonic);
-        }
         if self.requested_view == view {
+            use ViewChangeReason::{CommitOverdue, LeaderSilent, LeaderSlow};
             if reason == CommitOverdue && !self.has_proposal(env, chain) {
                 self.pacemaker.record_missed_proposal();
             }
@@ -425,9 +403,6 @@ impl ViewSynchronizer {
         if view <= chain.rules.get_view() {
             return None;
         }
-        if !is_implied && Some(env.now.monotonic) < self.voting_deadline {
-            return None;
-        }
         // The others are about to echo a later view, unless Byzantine validators requested it only here.
         if !is_implied && view < witnessed_view {
             let wait = self.pacemaker.get_quorum_round_trip().min(LONG_ROUND_TRIP);
@@ -463,7 +438,7 @@ impl ViewSynchronizer {
         chain: &ChainState<impl Application>,
     ) {
         let view = chain.rules.get_view();
-        (self.echo_deadline, self.voting_deadline) = (None, None);
+        self.echo_deadline = None;
         self.pacemaker.handle_view_entered(env.now.monotonic);
         env.recovery.handle_view_entered(env.now.monotonic);
         if let Some(resumption) = &mut self.resumption {

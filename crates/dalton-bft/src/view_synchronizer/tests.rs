@@ -70,25 +70,6 @@ fn more_than_f_requests_are_echoed_and_a_quorum_enters_the_view() {
 }
 
 #[test]
-fn a_late_proposal_keeps_its_view_for_one_round_of_votes_unless_it_is_invalid() {
-    for (reason, expected_ms) in
-        [(ViewChangeReason::CommitOverdue, 1425), (ViewChangeReason::InvalidBlock, 1000)]
-    {
-        let Fixture { mut harness, mut views } = Fixture::new(View(1));
-        harness.set_time(1000);
-        views.handle_proposal(&harness.env, &harness.chain);
-        views.request_next_view(&mut harness.env, &harness.chain, reason);
-        let entered_ms = (1000..2000).step_by(25).find(|&now_ms| {
-            harness.set_time(now_ms);
-            (1..7).for_each(|peer| harness.change_status(peer, |it| it.requested_view = View(99)));
-            views.handle_proposal(&harness.env, &harness.chain);
-            views.echo_requests(&mut harness.env, &harness.chain).is_some()
-        });
-        assert_eq!(entered_ms, Some(expected_ms));
-    }
-}
-
-#[test]
 fn the_status_of_the_leader_and_the_commit_deadline_give_the_reason_to_leave() {
     let find_reason = |elapsed_ms, change_status: fn(&mut Status)| {
         let mut fixture = Fixture::new(find_view(false));

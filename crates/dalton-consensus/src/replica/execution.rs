@@ -82,7 +82,6 @@ impl<A: Application> Replica<A> {
     /// Adds a verified proposal of the current leader.
     fn accept_proposal(&mut self, proposal: Proposal) -> ProposalId {
         let id = ProposalId::new(&proposal);
-        self.views.handle_proposal(&self.env, &self.chain);
         self.chain.view_proposals.insert(id.height, id);
         if let Some(time_ms) = proposal.time_votes.find_time_ms(&self.env.identity.context) {
             self.batches.record_proposal_lag(&self.env, time_ms);
