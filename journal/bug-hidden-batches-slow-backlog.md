@@ -35,7 +35,8 @@ Every batch of a block has listers with more than `f` stake, so one is honest. T
 of the backlog cost the leader or a follower several timeouts at near liars.
 
 After a timeout, or while commits pause, a batch now goes to listers with more than `f` stake, as far as its copies fit 16 KiB. The pipeline and the prefetch also cover 64 blocks.
-HIDDEN
+Of 40 seeds, 7 exceeded 2 s, with a median of 1,495 ms and a maximum of 3,663. With these changes and the [new deadlines](recovery-deadlines.md) none does, and the maximum is 1,376 ms.
+The 64 blocks probably gave most of that: without the redundant requests, five of the seven took at most 1,967 ms, and with them 1,367.
 The first version did the same for blocks and for a catch-up. The copies filled the windows, and `quorum-needs-lagging-validator` took 2,004 ms instead of 1,704. A batch over 8 KiB still has only the doubling.
 
 ## At a cutoff
@@ -49,7 +50,7 @@ In seed 13 of `single-holder-distant-cutoff`, the leader fetched the holder's id
 | Unresolved lists count too, and a new session repeats the id request | 0 | 964 |
 
 The second row gained nothing, because each liar's list also names a few slots that no honest vote does, and so stays unresolved. Seeds 1 to 40 now take at most 1,397 ms, and took up to 3,225.
-`chaos-successive-fetch-timeouts` takes at most 1,538 ms in those seeds, and took up to 2,497.
+`chaos-successive-fetch-timeouts` takes at most 1,696 ms in those seeds, and took up to 2,497.
 
 **Not built.** The leader could send small hidden batches with its proposal. That would save the followers one round trip.
 
