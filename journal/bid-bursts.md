@@ -11,7 +11,7 @@ A short queue drops most of it without any delay, so flow control sees no satura
 ## Reproduction
 
 `scenarios/cutoff-peak.toml` with 7 validators and at most 16,000 transfers/s, in a network namespace on 8 vCPUs of a busy host. An HTB class limits each validator's UDP port, with a `bfifo` of 128 KB.
-Each cell lists the accepted bids that missed, of about 8,000, per run. The last two rows alternated with each other, 20 minutes after the rest. Why they are worse is not isolated.
+Each cell lists the accepted bids that missed, of about 8,000, per run. The last two rows alternated with each other, 20 minutes after the rest. "Both" and "as committed" then alternated at 130 Mbit/s, and missed 22, 32 and 215 against 34, 54 and 100.
 
 | Variant | 180 Mbit/s | 130 Mbit/s | Bids' p99, s |
 | --- | --- | --- | --- |
@@ -28,5 +28,8 @@ Each cell lists the accepted bids that missed, of about 8,000, per run. The last
   half of the bytes and most of the CPU time. That is an argument, not a measurement.
 - The load generator's pairings made the first bids of the last second 70 ms late on one host, and up to 630 ms on the machines. It now seals ahead. With that lateness and no limit on the links,
   six validators took all 7,500 bids at a p99 of 625 ms, so their number alone finds no serial stage.
+
+On a second set of 64 machines, the committed code missed 1,333 and 836 bids, and 1,537 with 120,000 transfers/s. The generator now sent the whole peak on time, so that does not compare with 8 and 24,
+and does not show whether pacing helps or harms there. Most listed bids were accepted 110 to 220 ms after they had reached their validator.
 
 **Open.** Bids still miss behind such a queue. Each link is paced by itself, so a validator's bursts grow with its peers, and nothing reacts to loss without delay. The simulator has no short queue.
