@@ -42,3 +42,16 @@ The gain in the failure rate is not shown. With 4% loss, 2 of 500 seeds failed b
 - **A creation that commits after its cutoff** (`creation-commits-after-cutoff.toml`). Validators could also vote at the cutoffs of uncommitted blocks. That was not built:
   a sealed auction that no bidder could see would then close without bids, instead of being extended.
 - **One Byzantine leader in a recovery** over the longest links. `chaos-seed-9200231.toml` fails 9 of seeds 1 to 40, each with a liar as leader, and two with several. `chaos-seed-170.toml` fails none.
+
+## Seeds that guided no fix
+
+After these changes, 537 seeds of `chaos.toml` ran from 2001000, and 515 of `chaos-recovery-leaders.toml` from 2101000. No check of block time or inclusion failed.
+
+| Seed | Violation | On 044a07f7, with later changes to views |
+| --- | --- | --- |
+| 2001274 | A recovery of 2.1 s without liars. The new leader's disk stalls | Fails |
+| 2001412 | A recovery of 3.3 s with successive Byzantine leaders | Passes |
+| 2001450 | The chain's first commit takes 3.7 s, against a limit of 3.5 | Passes |
+| 2101164 | The chain's first commit takes 2.4 s | Passes |
+
+In the last two, one honest validator requests the next view while the links are still being set up, and the liars' requests then depose an honest leader. That cause is not fixed.
