@@ -15,7 +15,7 @@ use dalton_types::{
 
 use crate::accounts::{Handle, WorkingAccount, WorkingSet};
 use crate::archives::Archives;
-use crate::auctions::{AuctionExecution, check_auction_times, find_next_cutoff};
+use crate::auctions::{AuctionExecution, check_auction_times};
 use crate::balances::Balances;
 use crate::departure::Departure;
 use crate::epochs::{EpochExecution, list_named_accounts};
@@ -27,7 +27,7 @@ use crate::registry::RegistryExecution;
 use crate::sealing::SealingExecution;
 use crate::state::{Head, Overlay, State};
 use crate::unusable_keys::UnusableKeys;
-use crate::upgrade::UpgradeExecution;
+use crate::upgrade::{UpgradeExecution, find_closing_cutoff};
 
 pub(crate) struct ExecutedBlock {
     pub results: Vec<Option<TransactionResult>>,
@@ -170,7 +170,11 @@ pub(crate) fn execute_block(
     let position = BlockPosition { height: input.height, time_ms: input.time_ms };
     let refund_events = std::mem::take(&mut epochs.refund_events);
     let mut next_context = epochs.end_block(&mut penalties, position);
-    let find_cutoff = || find_next_cutoff(&auctions.auctions, &market.market, input.time_ms);
+    let find_cutoff = || {
+        (find_closing_cutoff(&parent.auctions, &parent.market, parent.time_ms))
+            .filter(|&cutoff_ms| cutoff_ms <= input.time_ms)
+            .or_else(|| find_closing_cutoff(&auctions.auctions, &market.market, input.time_ms))
+    };
     let upgrade = upgrade.end_block(context, &mut next_context, sealing.get_state(), find_cutoff);
     let next_epoch = next_context.as_ref().map(|next| (next.epoch, next.configuration_hash));
     let departure = next_context.as_ref().and_then(|next| Departure::new(context, next, input));

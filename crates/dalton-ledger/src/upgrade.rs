@@ -10,6 +10,8 @@ use dalton_types::{
     TransactionResult, UpgradeState, ValidatorIndex, ValidatorSet,
 };
 
+use crate::auctions::Auctions;
+use crate::market::Market;
 use crate::sealing::ROUND_RESTART_AGE_MS;
 
 /// The time from the last block that postpones the switch to the switch block. In it a closed
@@ -19,6 +21,20 @@ pub const SWITCH_DELAY_MS: u64 = 5000;
 pub const SWITCH_CUTOFF_DISTANCE_MS: u64 = 10_000;
 /// For this long, a report shows that its sender runs.
 pub const STAGED_REPORT_LIFETIME_MS: u64 = 4000;
+
+/// Returns the first cutoff after `after_ms` at which an auction can close. Those that a halt holds
+/// recur for as long as it lasts, and could leave no gap for a switch.
+pub(crate) fn find_closing_cutoff(
+    announced: &Auctions,
+    market: &Market,
+    after_ms: Timestamp,
+) -> Option<Timestamp> {
+    announced
+        .find_next_cutoff(after_ms)
+        .into_iter()
+        .chain(market.find_unheld_cutoff(after_ms))
+        .min()
+}
 
 pub(crate) struct UpgradeExecution {
     state: Arc<UpgradeState>,
@@ -57,7 +73,7 @@ impl UpgradeExecution {
     }
 
     /// `next_context` is that of the next epoch if the block ends this one. The switch block sets it.
-    /// `find_cutoff` returns the first cutoff after the block.
+    /// `find_cutoff` returns the first cutoff that the block passes or precedes.
     pub fn end_block(
         mut self,
         context: &ChainContext,

@@ -55,8 +55,12 @@ impl Halt {
     /// Returns whether the cutoff in `key` will move when a block reaches it.
     /// `true` is final only for a cutoff within [`MIN_REOPENING_MS`] of the block.
     pub(super) fn moves_cutoff(&self, (cutoff_ms, id): AuctionKey) -> bool {
-        self.start_ms.is_some_and(|start_ms| cutoff_ms >= start_ms.add_ms(MIN_CUTOFF_NOTICE_MS))
+        self.holds_cutoff(cutoff_ms)
             || self.held_cutoffs.get(&id).is_some_and(|held| held.final_ms.is_some())
+    }
+
+    fn holds_cutoff(&self, cutoff_ms: Timestamp) -> bool {
+        self.start_ms.is_some_and(|start_ms| cutoff_ms >= start_ms.add_ms(MIN_CUTOFF_NOTICE_MS))
     }
 
     fn get_hold(&self, auction: &SealedAuction) -> HeldCutoff {
@@ -70,6 +74,15 @@ impl Halt {
     /// Must be called when an auction is cancelled or postponed.
     pub(super) fn release_cutoff(&mut self, id: AuctionId) {
         self.held_cutoffs.remove(&id);
+    }
+}
+
+impl Market {
+    /// Returns the first cutoff after `after_ms` that no current halt holds. One that it holds closes no
+    /// auction until [`MIN_REOPENING_MS`] after the resumption.
+    pub fn find_unheld_cutoff(&self, after_ms: Timestamp) -> Option<Timestamp> {
+        let cutoff_ms = self.find_next_cutoff(after_ms)?;
+        (!self.halt.holds_cutoff(cutoff_ms)).then_some(cutoff_ms)
     }
 }
 

@@ -85,7 +85,7 @@ fn a_withdrawal_that_takes_the_margin_cancels_the_schedule() {
 fn the_switch_keeps_its_distance_from_a_cutoff() {
     let limit_ms = SWITCH_DELAY_MS + SWITCH_CUTOFF_DISTANCE_MS;
     for (notice_ms, expected_ms) in
-        [(limit_ms, SWITCH_DELAY_MS), (limit_ms - 1, limit_ms - 1000 + SWITCH_DELAY_MS)]
+        [(limit_ms, SWITCH_DELAY_MS), (limit_ms - 1, limit_ms + SWITCH_DELAY_MS)]
     {
         let mut fixture = Fixture::with_staged_release();
         let (open_ms, cutoff_ms) = (Timestamp(0), fixture.get_time_after(2 + notice_ms));
@@ -94,6 +94,19 @@ fn the_switch_keeps_its_distance_from_a_cutoff() {
         assert_eq!(fixture.commit_update(SCHEDULE), Applied);
         assert_eq!(fixture.measure_switch_delay_ms(ALL_STAGED), Some(expected_ms));
     }
+}
+
+#[test]
+fn a_cutoff_that_passes_in_an_outage_postpones_the_switch() {
+    let mut fixture = Fixture::with_staged_release();
+    let (open_ms, cutoff_ms) = (Timestamp(0), fixture.get_time_after(8000));
+    let announcement = Operation::AnnounceAuction { open_ms, cutoff_ms };
+    assert_eq!(fixture.commit_operation(0, announcement).result, Applied);
+    assert_eq!(fixture.commit_update(SCHEDULE), Applied);
+    let report = |&sender| (sender, Operation::ReportStagedRelease { release: Some(RELEASE) });
+    let closing_block = fixture.create_validator_block(8000, ALL_STAGED.iter().map(report));
+    assert!(closing_block.commit_to(&mut fixture.ledger).next_context.is_none());
+    assert_eq!(fixture.measure_switch_delay_ms(ALL_STAGED), Some(SWITCH_DELAY_MS));
 }
 
 #[test]

@@ -58,6 +58,36 @@ fn only_an_operator_halts_and_a_halt_stops_payments_but_no_bid() {
     }
 }
 
+/// Each cutoff recurs every 60 s, so together they leave no gap for a switch.
+#[test]
+fn held_cutoffs_do_not_postpone_a_switch_of_release() {
+    let (mut harness, release) = (Harness::with_controls(), Release([0, 6, 0]));
+    let ids = [1, 2, 3, 4, 5].map(|index| {
+        let mut terms = harness.create_terms();
+        terms.clearing.cutoff_ms = harness.fixture.get_time_after(60_000 + index * 12_000);
+        harness.create_auction(terms)
+    });
+    assert_eq!(harness.commit_operation(0, HALT), Applied);
+    let commit_reports = |harness: &mut Harness| {
+        for validator in 0..harness.fixture.chain.validator_keys.len() {
+            let report = Operation::ReportStagedRelease { release: Some(release) };
+            harness.queue_from_validator(validator, report);
+        }
+        harness.commit_after(1000);
+        harness.fixture.ledger.get_context().parameters.release
+    };
+    (0..60).for_each(|_| assert_eq!(commit_reports(&mut harness), None));
+    let changes = [ConfigurationChange::ScheduleRelease { release }];
+    let update = harness.fixture.create_update(&changes, &[1, 2, 3, 4, 5]);
+    assert_eq!(harness.commit_operation(0, update), Applied);
+    assert_eq!((0..300).find_map(|_| commit_reports(&mut harness)), Some(release));
+
+    assert_eq!(harness.commit_operation(0, RESUMPTION), Applied);
+    (0..99)
+        .for_each(|_| drop(harness.commit_after(dalton_ledger::SWITCH_CUTOFF_DISTANCE_MS / 100)));
+    assert_eq!(ids.map(|id| harness.get_auction(id).phase), [AuctionPhase::Open; 5]);
+}
+
 #[test]
 fn halt_holds_only_a_cutoff_that_is_2_s_away() {
     for (lead_ms, expected) in [(1999, AuctionPhase::Closed), (2000, AuctionPhase::Open)] {
