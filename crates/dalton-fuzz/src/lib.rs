@@ -11,6 +11,7 @@ pub mod cluster;
 mod files;
 mod ledger;
 mod peer;
+mod proof_relay;
 mod samples;
 mod sealing;
 mod signatures;
@@ -36,7 +37,7 @@ pub struct Target {
     base_heap_mib: u64,
 }
 
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 20] = [
     // A frame is allocated at its length prefix, within the limit of its priority.
     Target::new("peer_stream", peer::create_streams, peer::check_stream, 14),
     Target::new("peer_packet", transport::create_packets, transport::check_packet, 2),
@@ -46,6 +47,7 @@ pub const TARGETS: [Target; 19] = [
         transport::check_datagram_list,
         2,
     ),
+    Target::new("proof_relay", proof_relay::create_step_lists, proof_relay::check_steps, 4),
     Target::new("validator", create_random_seeds, cluster::check_steps, 64),
     Target::new("state_sync", create_random_seeds, state_sync::check_transfer, 32),
     Target::new("client_requests", client::create_requests, client::check_requests, 2),

@@ -64,6 +64,7 @@ define_tests! {
     peer_stream: 10_000,
     peer_packet: 3000,
     peer_datagrams: 10_000,
+    proof_relay: 10_000,
     validator: 150,
     state_sync: 200,
     client_requests: 10_000,

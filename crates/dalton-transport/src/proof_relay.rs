@@ -159,6 +159,10 @@ impl ProofRelay {
     }
 
     fn insert_chunk(&mut self, header: Header, chunk: &[u8]) -> Option<Vec<u8>> {
+        // A chunk causes a further request, which must not be larger.
+        if chunk.len() < CHUNK_BYTES && header.chunk_index != header.chunk_count - 1 {
+            return None;
+        }
         let (&peer, Download { chunks, .. }) =
             self.downloads.iter_mut().find(|(_, download)| download.nonce == header.nonce)?;
         let is_first = chunks.is_empty();
