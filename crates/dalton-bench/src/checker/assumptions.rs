@@ -3,6 +3,7 @@
 //! If a validator's own lateness could void an assumption, a defect that makes it late would hide
 //! the violation that it causes.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -69,6 +70,8 @@ impl Slowdowns {
 pub(super) struct FaultTimeline {
     /// Until then the runner keeps the honest validators from connecting.
     pub links_start: ReferenceTime,
+    /// When each validator started the next release.
+    pub switch_times: BTreeMap<ValidatorIndex, ReferenceTime>,
     /// In time order. Each entry holds until the next.
     late: Vec<(ReferenceTime, ValidatorMask)>,
     /// The same, for the plan with each set of stakes.
@@ -87,6 +90,7 @@ impl FaultTimeline {
         let start = ReferenceTime::default();
         let mut timeline = Self {
             links_start: start,
+            switch_times: BTreeMap::new(),
             late: vec![(start, plan.get_all())],
             plans: vec![(start, Arc::clone(plan))],
             has_quorum: Vec::new(),
@@ -173,6 +177,15 @@ impl FaultTimeline {
             .filter(|((_, has_quorum), _)| !has_quorum)
             .map(|(&(at, _), end)| end.min(period.end).get_ms_since(at.max(period.start)).max(0.0));
         period.end.get_ms_since(period.start) - outages_ms.sum::<f64>()
+    }
+
+    /// Returns the validators whose time votes a fault or a switch of release can have delayed or lost.
+    /// A switch excuses nothing else, because it must avoid cutoffs.
+    pub fn find_late_voters(&self, period: &Range<ReferenceTime>) -> ValidatorMask {
+        let range = period.start.add_ms(-SETTLING_MS)..=period.end;
+        let switches = self.switch_times.iter().filter(|(_, at)| range.contains(at));
+        self.find_effects(period.clone()).late
+            | switches.map(|(&validator, _)| validator).collect::<ValidatorMask>()
     }
 
     /// Includes the [`SETTLING_MS`] before `period`.

@@ -190,7 +190,7 @@ impl BlockTimeChecker {
             context.plan.is_quorum(punctual.clone().map(|vote| vote.reading.validator).collect());
         let lateness_ms = time_ms.get_ms_since(close_ms);
         let period = read_at.add_ms(-(lateness_ms as f64))..read_at.add_ms(lateness_ms as f64);
-        let late = context.timeline.find_effects(period.clone()).late;
+        let late = context.timeline.find_late_voters(&period);
         let has_started = *self.first_commit_at.get_or_insert(at) < period.start;
         let is_timely = is_punctual
             || has_started
@@ -396,7 +396,7 @@ impl BlockTimeChecker {
         if time_ms >= close_ms.add_ms(CUTOFF_GUARD_MS)
             && clocks.are_sources_accurate_since(period.start)
             && self.first_commit_at? < period.start
-            && plan.is_quorum(voters - context.timeline.find_effects(period.clone()).late)
+            && plan.is_quorum(voters - context.timeline.find_late_voters(&period))
         {
             let detail = format_args!(
                 "block {height} has time {time_ms} and skips {close_ms}, at which a quorum closed"

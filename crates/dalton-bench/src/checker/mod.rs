@@ -154,9 +154,11 @@ impl Checker {
                 context.damaged |= self.damaged_at_start & validator.into();
                 self.damaged_at_start = self.damaged_at_start - validator.into();
                 self.start_times[validator.to_usize()] = at;
-                // A switch of release restarts a validator without a fault event, and loses its time votes.
-                if context.plan.scenario.upgrade_s.is_some() {
-                    context.timeline.add_interruption(at, validator.into());
+                if let Some(upgrade_s) = context.plan.scenario.upgrade_s
+                    && context.convert_to_seconds(at) >= upgrade_s.into()
+                    && !context.faults.down.contains(validator)
+                {
+                    context.timeline.switch_times.entry(validator).or_insert(at);
                 }
                 self.change_faults(at, FaultEvent::Restart(validator.into()));
             }

@@ -506,3 +506,31 @@ fn backlog_drains_when_the_commit_lag_returns_to_its_earlier_value() {
     let report = history.assert_violations(&[]);
     assert_eq!((report.max_commit_gap_ms, report.backlog_drain_max_ms), (Some(900.0), Some(150.0)));
 }
+
+#[test]
+fn a_switch_of_release_excuses_one_restart_of_each_validator_after_upgrade_s() {
+    for (upgrade_s, start_times_ms, is_excused) in [
+        (1, &[5990][..], true),
+        (1, &[3100], false),
+        (1, &[3100, 5990], false),
+        (7, &[5990], false),
+    ] {
+        let mut history = History::new();
+        history.scenario = format!("upgrade_s = {upgrade_s}\n{SCENARIO}");
+        start_times_ms.iter().for_each(|&at_ms| history.observe(at_ms, 2, Observation::Started));
+        history.commit_until(5850);
+        let deviation = Deviation { time_shift_ms: 6, lateness_ms: [0, 0, 6], clock_error_ms: 0 };
+        history.commit_block(6000, deviation);
+        history.assert_violations(if is_excused { &[] } else { &[Guarantee::BoundedInfluence] });
+    }
+}
+
+#[test]
+fn a_switch_of_release_excuses_no_late_bid() {
+    let mut history = History::new();
+    history.scenario = format!("upgrade_s = 1\n{SCENARIO}");
+    (0..4).for_each(|validator| history.observe(3100, validator, Observation::Started));
+    history.commit_until(4650);
+    history.add_probe(500, TransactionResult::BidLate);
+    history.assert_violations(&[Guarantee::TimelyInclusion]);
+}
