@@ -44,12 +44,6 @@ pub enum NodeError {
     KeyReplaced { index: ValidatorIndex, number: u64, public_key: PublicKey },
     #[error("in configuration {number}, validator {index} has been removed from the validator set")]
     Removed { index: ValidatorIndex, number: u64 },
-    #[error(
-        "validators with a third of the stake report that by configuration {number}, the key of \
-         validator {index} has been rotated or removed; after a rotation, set key_file to the new key \
-         and start again on the same data directory"
-    )]
-    Retired { index: ValidatorIndex, number: u64 },
     #[error("cannot read account_table_file {path}: {cause}")]
     ReadAccountTable { path: PathBuf, cause: io::Error },
     #[error(transparent)]

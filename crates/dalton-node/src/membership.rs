@@ -354,7 +354,7 @@ impl Membership {
             network.set_configuration_proofs(chain.get_proofs());
         }
         let notices = network.take_retirement_notices();
-        self.retirement.check_exit(chain.get_contexts(), notices, is_stalled, now)?;
+        self.retirement.check_exit(chain.get_contexts(), notices, now)?;
         self.retirement.publish_notices(&chain, validator, network);
         if latest.validators.find_index(&self.public_key) != Some(self.index) {
             // A peer that has the proof closes the link.

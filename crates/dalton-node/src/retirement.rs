@@ -4,10 +4,10 @@
 //! configuration has committed a block. A quorum of that configuration has then stored the proof.
 //!
 //! Those validators give a retired key no session, so they answer its probes with a signed
-//! [`RetirementNotice`]. Notices from more than `f` stake include an honest one. They also stop a
-//! validator that has missed its retirement.
+//! [`RetirementNotice`]. Notices from more than `f` stake include an honest one.
+//! A validator that has missed its retirement first gets the proof from the relay.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,14 +32,14 @@ pub struct Retirement {
     announced_number: usize,
     /// The configuration with whose keys `confirmations` were verified.
     verified_number: u64,
-    /// The configuration number in each signer's notice.
-    confirmations: BTreeMap<ValidatorIndex, u64>,
+    /// The signers of valid notices.
+    confirmations: BTreeSet<ValidatorIndex>,
     retired_at: Option<Instant>,
 }
 
 impl Retirement {
     pub fn new(index: ValidatorIndex, public_key: PublicKey) -> Self {
-        let confirmations = BTreeMap::new();
+        let confirmations = BTreeSet::new();
         Self {
             index,
             public_key,
@@ -66,41 +66,36 @@ impl Retirement {
         }
     }
 
-    /// Fails once the process must exit. `is_stalled` says that nothing has committed lately.
+    /// Fails once the process must exit.
     pub fn check_exit(
         &mut self,
         contexts: &[Arc<ChainContext>],
         notices: Vec<RetirementNotice>,
-        is_stalled: bool,
         now: Instant,
     ) -> Result<(), NodeError> {
         let (index, public_key) = (self.index, self.public_key);
         let latest = contexts.last().expect("the genesis configuration is known");
         let (number, validators) = (latest.configuration_number, &latest.validators);
         let is_member = validators.get_public_key(index) == Some(public_key);
-        let is_active = is_member && !is_stalled;
-        if std::mem::replace(&mut self.verified_number, number) != number || is_active {
+        if std::mem::replace(&mut self.verified_number, number) != number {
             self.confirmations.clear();
         }
         for RetirementNotice { signer, configuration_number, signature } in notices {
             let configuration_number = u64::from(configuration_number);
             let statement = RetiredKey { index, public_key, configuration_number };
             // An earlier notice may precede the key's return to the set.
-            if !is_active
-                && configuration_number >= number + u64::from(is_member)
+            if !is_member
+                && configuration_number >= number
                 && latest.verify_message(signer, &statement, signature)
             {
-                self.confirmations.insert(signer, configuration_number);
+                self.confirmations.insert(signer);
             }
         }
-        let is_confirmed = validators.sum_stake(self.confirmations.keys().copied())
+        let is_confirmed = validators.sum_stake(self.confirmations.iter().copied())
             >= validators.get_witness_stake();
-        self.retired_at = (is_confirmed || !is_member).then(|| self.retired_at.unwrap_or(now));
+        self.retired_at = (!is_member).then(|| self.retired_at.unwrap_or(now));
         if self.retired_at.is_none_or(|retired_at| now < retired_at + EXIT_DELAY) {
             Ok(())
-        } else if is_member {
-            let number = self.confirmations.values().copied().max().unwrap_or_default();
-            Err(NodeError::Retired { index, number })
         } else if is_confirmed || !is_removed_by_last_update(contexts, index, public_key) {
             Err(describe_retirement(latest, index))
         } else {
@@ -182,20 +177,19 @@ mod tests {
             sign_notices(&contexts[..2], ValidatorIndex(signer), &chain.validator_keys[key_index])
                 [&(index, public_key)]
         };
-        for (known_count, signers, is_stalled, expects_exit) in [
-            (1, [(1, 1), (2, 2)], true, true),
-            (2, [(1, 1), (2, 2)], false, true),
-            (1, [(1, 1), (2, 2)], false, false),
-            (3, [(1, 1), (2, 2)], true, false),
-            (1, [(1, 1), (1, 1)], true, false),
-            (1, [(1, 1), (2, 1)], true, false),
-            (2, [(1, 1), (999, 2)], true, false),
+        for (known_count, signers, expects_exit) in [
+            (2, [(1, 1), (2, 2)], true),
+            (1, [(1, 1), (2, 2)], false),
+            (3, [(1, 1), (2, 2)], false),
+            (2, [(1, 1), (1, 1)], false),
+            (2, [(1, 1), (2, 1)], false),
+            (2, [(1, 1), (999, 2)], false),
         ] {
             let (mut retirement, now) = (Retirement::new(index, public_key), Instant::now());
             let (known, notices) = (&contexts[..known_count], signers.map(create_notice).into());
-            retirement.check_exit(known, notices, is_stalled, now).unwrap();
-            let result = retirement.check_exit(known, Vec::new(), is_stalled, now + EXIT_DELAY);
-            assert_eq!(result.is_err(), expects_exit, "{known_count} {signers:?} {is_stalled}");
+            retirement.check_exit(known, notices, now).unwrap();
+            let result = retirement.check_exit(known, Vec::new(), now + EXIT_DELAY);
+            assert_eq!(result.is_err(), expects_exit, "{known_count} {signers:?}");
         }
     }
 }

@@ -229,9 +229,8 @@ impl Scenario {
         cluster.nodes.fill_with(|| None);
 
         let Crash { proof, proof_holders, .. } = std::mem::take(&mut *crash.lock());
-        for path in proof_holders.into_iter().map(|index| get_proof_path(cluster, index)) {
-            fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, encode(proof.as_ref().unwrap())).unwrap();
+        for index in proof_holders {
+            store_proof(cluster, index, proof.as_ref().unwrap());
         }
         (transaction, proof)
     }
@@ -245,6 +244,12 @@ impl Scenario {
 
 fn get_proof_path(cluster: &Cluster, index: usize) -> std::path::PathBuf {
     cluster.configs[index].data_directory.join("configurations/000000000001")
+}
+
+fn store_proof(cluster: &Cluster, index: usize, proof: &ConfigurationProof) {
+    let path = get_proof_path(cluster, index);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, encode(proof)).unwrap();
 }
 
 fn create_options(cluster: &Cluster, index: usize) -> NodeOptions {
@@ -322,6 +327,21 @@ async fn a_change_of_addresses_parameters_and_archives_survives_a_crash_at_each_
     Scenario::new(4, changes).check_all_crash_points().await;
 }
 
+/// The relay serves a proof without its block. Only the logs of validators 1 and 2 hold that block.
+#[tokio::test]
+async fn a_proved_block_commits_after_the_only_validator_that_committed_it_is_lost() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let scenario = Scenario::new(4, vec![SetBlockInterval { block_interval_ms: 70 }]);
+    let (_, proof) = scenario.crash_during_update(&mut cluster, vec![Write::Proof; 3]).await;
+    let proof = proof.unwrap();
+    for index in 1..4 {
+        store_proof(&cluster, index, &proof);
+        cluster.start_node(index, None);
+    }
+    let certificate = commit_transaction(&cluster.create_client(), cluster.sign_transfer(1)).await;
+    assert_eq!(certificate.configurations[0].block.header, proof.block.header);
+}
+
 #[tokio::test]
 async fn lost_proofs_are_fetched_from_peers() {
     let mut cluster = Cluster::start(4).await;
@@ -377,6 +397,7 @@ async fn a_validator_that_misses_the_votes_for_its_retirement_exits() {
 }
 
 /// Its peers refuse the retired key, and without `endpoints` it gets the proof only from the relay.
+/// After a removal it also needs their retirement notices.
 #[tokio::test]
 async fn a_validator_that_is_down_during_its_retirement_exits() {
     let public_key = PrivateKey::generate().get_public_key();
