@@ -33,8 +33,11 @@ const RELEASE_STAMP: &str = concat!("dalton release stamp ", env!("CARGO_PKG_VER
 pub enum UpgradeError {
     #[error("cannot {operation} {path}: {cause}")]
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
-    #[error("{path} belongs to user id {owner}; run this command as that user, not as root")]
-    WrongUser { path: PathBuf, owner: u32 },
+    #[error(
+        "another user can change {path}; run this command as the node's user, not as root, or if \
+         root runs the node, make that path writable only by root"
+    )]
+    WrongUser { path: PathBuf },
     #[error("binary {path} of release {release} is unusable: {cause}; stage that release again")]
     UnusableBinary { release: Release, path: PathBuf, cause: io::Error },
     #[error(

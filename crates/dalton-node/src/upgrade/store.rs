@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use dalton_storage::RELEASE_DIRECTORY;
 use dalton_types::{Digest, Release};
-use rustix::fs::Access;
+use rustix::fs::{Access, Mode};
 
 use super::{Successor, UpgradeError, describe_io_error, get_running_release};
 use crate::config::read_toml;
@@ -32,8 +32,6 @@ const INCOMING_DIRECTORY: &str = "incoming";
 #[derive(Clone)]
 pub struct ReleaseStore {
     directory: PathBuf,
-    /// A file that the node's process writes, and so shows its user.
-    node_file: PathBuf,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -45,8 +43,7 @@ pub(super) struct StoredBinary {
 
 impl ReleaseStore {
     pub fn in_data_directory(data_directory: &Path) -> Self {
-        let directory = data_directory.join(RELEASE_DIRECTORY);
-        Self { directory, node_file: data_directory.join("manifest") }
+        Self { directory: data_directory.join(RELEASE_DIRECTORY) }
     }
 
     /// Ignores the other keys of the file, which may be those of a later release.
@@ -59,9 +56,9 @@ impl ReleaseStore {
 
     /// Acts as [`Self::for_validator`]. The store is beside `progress_file`.
     pub fn for_archive(config_file: &Path) -> Result<Self, ConfigError> {
-        let node_file = read_path_key(config_file, "progress_file")?
+        let progress_file = read_path_key(config_file, "progress_file")?
             .unwrap_or_else(|| config_file.with_file_name(ArchiveConfig::default().progress_file));
-        Ok(Self { directory: node_file.with_file_name(RELEASE_DIRECTORY), node_file })
+        Ok(Self { directory: progress_file.with_file_name(RELEASE_DIRECTORY) })
     }
 
     /// Calls `run_node` if this binary is the one to run. Returns the process that must replace this
@@ -84,6 +81,12 @@ impl ReleaseStore {
         Ok(Some(Successor::new(binary.path, handover.as_deref())))
     }
 
+    /// Repeats this command with the binary that runs the node, unless that is this one. Only that
+    /// release may read the node's config file and change its data.
+    pub fn execute_node_release(&self) -> Result<(), NodeError> {
+        Ok(self.run_release(|| Ok(()))?.map_or(Ok(()), Successor::replace_process)?)
+    }
+
     /// Copies `source` into the store, and stages the copy if `check_binary` returns its release. A
     /// binary of the current release replaces that one instead.
     pub fn stage_binary<E: From<UpgradeError>>(
@@ -91,7 +94,6 @@ impl ReleaseStore {
         source: &Path,
         check_binary: impl FnOnce(&Path) -> Result<Release, E>,
     ) -> Result<Digest, E> {
-        check_user(&self.node_file)?;
         self.insert_binary(source, check_binary, |release| {
             let is_current = self.find_release(CURRENT_LINK) == Some(release);
             if is_current { CURRENT_LINK } else { STAGED_LINK }
@@ -159,6 +161,7 @@ impl ReleaseStore {
         select_link: impl FnOnce(Release) -> &'static str,
     ) -> Result<Digest, E> {
         let incoming = self.directory.join(INCOMING_DIRECTORY);
+        check_user(&incoming)?;
         fs::create_dir_all(&incoming).map_err(describe_io_error("create", &incoming))?;
         let _lock = lock_directory(&incoming).map_err(describe_io_error("lock", &incoming))?;
         let path = incoming.join(BINARY_FILE);
@@ -189,6 +192,7 @@ impl ReleaseStore {
 
     /// Applies `change` exclusively and durably, and deletes the binaries that no link names.
     fn change_links(&self, change: impl FnOnce() -> io::Result<()>) -> Result<(), UpgradeError> {
+        check_user(&self.directory)?;
         let apply_change = || {
             let lock = lock_directory(&self.directory)?;
             change()?;
@@ -224,20 +228,35 @@ impl StoredBinary {
     }
 }
 
-/// On an empty disk, the owner of the nearest existing directory is the node's user.
+/// The node's process writes the manifest, so that file shows its user.
 pub fn check_data_directory_user(data_directory: &Path) -> Result<(), UpgradeError> {
-    let node_file = ReleaseStore::in_data_directory(data_directory).node_file;
-    node_file.ancestors().find(|path| path.exists()).map_or(Ok(()), check_user)
+    check_user(&data_directory.join("manifest"))
 }
 
 /// Root must neither execute what another user can replace, nor leave files that the node cannot read.
 fn check_user(path: &Path) -> Result<(), UpgradeError> {
-    match fs::metadata(path).map(|metadata| metadata.uid()) {
-        Ok(owner) if owner != 0 && rustix::process::geteuid().is_root() => {
-            Err(UpgradeError::WrongUser { path: path.to_owned(), owner })
-        }
-        _ => Ok(()),
+    if !rustix::process::geteuid().is_root() {
+        return Ok(());
     }
+    let path = std::path::absolute(path).map_err(describe_io_error("resolve", path))?;
+    find_unprotected_component(&path).map_or(Ok(()), |path| Err(UpgradeError::WrongUser { path }))
+}
+
+/// Returns a file or directory in the resolution of `path` that a user other than root can change.
+fn find_unprotected_component(path: &Path) -> Option<PathBuf> {
+    path.ancestors().find_map(|component| {
+        let metadata = component.symlink_metadata().ok()?;
+        let mode = Mode::from_raw_mode(metadata.mode());
+        let is_shared = mode.intersects(Mode::WGRP | Mode::WOTH)
+            && !(metadata.is_dir() && mode.contains(Mode::SVTX));
+        match fs::read_link(component) {
+            // A dangling or cyclic link is refused by its mode, 0777.
+            Ok(target) if metadata.uid() == 0 && component.exists() => {
+                find_unprotected_component(&component.with_file_name("").join(target))
+            }
+            _ => (metadata.uid() != 0 || is_shared).then(|| component.to_owned()),
+        }
+    })
 }
 
 fn read_path_key(config_file: &Path, key: &str) -> Result<Option<PathBuf>, ConfigError> {

@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf, absolute};
 use anyhow::{Context, Result};
 use dalton_archive::StoreLocation;
 use dalton_client::{Client, files};
-use dalton_node::{ArchiveConfig, ArchiveNode, NodeConfig, ReleaseStore};
+use dalton_node::{ArchiveConfig, ArchiveNode, ReleaseStore};
 use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
-use super::node::{report_findings, run_daemon};
+use super::node::{load_config_in_node_release, report_findings, run_daemon};
 use super::stage::{StageArguments, report_data_check};
 use crate::connection::{ConnectionArguments, TlsArguments};
 use crate::format::{format_path, format_time, quote_path};
@@ -101,6 +101,7 @@ impl Command {
                 Ok(Report::new("The archive node has stopped.", json!({ "status": "stopped" })))
             }
             Self::Doctor { config, tls } => block_on(async {
+                ReleaseStore::for_archive(&config)?.execute_node_release()?;
                 let config = ArchiveConfig::load(&config)?;
                 let findings = dalton_node::diagnose_archive(&config, tls.load_roots()?).await?;
                 Ok(report_findings(&findings))
@@ -116,9 +117,9 @@ impl Command {
                 block_on(async { describe_archives(&connection.create_client()?).await })
             }
             Self::Restore { config, store } => block_on(async {
+                let node_config = load_config_in_node_release(&config)?;
                 let store = StoreLocation::from(store).open_store(Path::new(""))?;
-                let range =
-                    dalton_node::restore_validator(&NodeConfig::load(&config)?, store).await?;
+                let range = dalton_node::restore_validator(&node_config, store).await?;
                 let text = format!(
                     "Restored the snapshot at height {} and the blocks through {}.\n\
                      Next: dalton node start --config {}",

@@ -14,6 +14,7 @@ use dalton_node::chain_recovery::{
 use dalton_types::{ChainContext, ChainRecovery, Height};
 use serde_json::json;
 
+use super::node::load_config_in_node_release;
 use crate::output::Report;
 use crate::runtime::block_on;
 
@@ -120,7 +121,7 @@ impl Command {
         match self {
             Self::Export { node, output } => {
                 check_output(&output)?;
-                let evidence = export_report(&NodeConfig::load(&node.config)?)?;
+                let evidence = export_report(&load_config_in_node_release(&node.config)?)?;
                 evidence.save_file(&output)?;
                 let (exported, _) = &evidence.reports[0];
                 let (validator, has_log) = (exported.reporter.validator, exported.reporter.has_log);
@@ -139,7 +140,7 @@ impl Command {
                 Ok(report)
             }
             Self::Propose { node, reports, checks, output } => {
-                let config = NodeConfig::load(&node.config)?;
+                let config = load_config_in_node_release(&node.config)?;
                 let mut evidence = checks.load_evidence(&config)?;
                 for path in &reports {
                     evidence.merge_evidence(RecoveryEvidence::load_file(path)?);
@@ -150,8 +151,10 @@ impl Command {
                 Ok(describe_plan(&plan, "Proposal", Some(&output)))
             }
             Self::Approve { node, proposal, checks, output, new_key } => {
-                let (config, proposal) =
-                    (NodeConfig::load(&node.config)?, RecoveryProposal::load_file(&proposal)?);
+                let (config, proposal) = (
+                    load_config_in_node_release(&node.config)?,
+                    RecoveryProposal::load_file(&proposal)?,
+                );
                 let evidence = checks.load_evidence(&config)?;
                 let mut checked = CheckedRecovery::check_proposal(&config, proposal, evidence)?;
                 new_key.map(|path| checked.add_new_key(&path)).transpose()?;
@@ -170,8 +173,10 @@ impl Command {
                 Ok(report)
             }
             Self::Install { node, proposal, approvals } => {
-                let (config, proposal) =
-                    (NodeConfig::load(&node.config)?, RecoveryProposal::load_file(&proposal)?);
+                let (config, proposal) = (
+                    load_config_in_node_release(&node.config)?,
+                    RecoveryProposal::load_file(&proposal)?,
+                );
                 let approvals: Result<Vec<_>, _> =
                     approvals.iter().map(|path| RecoveryApproval::load_file(path)).collect();
                 let can_vote = install_recovery(&config, proposal, &approvals?)?;

@@ -256,12 +256,14 @@ fn create_peer(genesis: &Genesis, peer: &files::Endpoint) -> Result<PeerConfig> 
     Ok(PeerConfig { public_key: validator.public_key, address: peer.address.clone() })
 }
 
+/// Does not return if the validator runs another release, which then executes this command.
+pub fn load_config_in_node_release(config_file: &Path) -> Result<NodeConfig> {
+    ReleaseStore::for_validator(config_file)?.execute_node_release()?;
+    Ok(NodeConfig::load(config_file)?)
+}
+
 fn diagnose_node(config_file: &Path, tls: Option<ClientTls>) -> Result<Report> {
-    // Only the release that the validator runs can judge its config file and its peers.
-    if let Some(successor) = ReleaseStore::for_validator(config_file)?.run_release(|| Ok(()))? {
-        successor.replace_process()?;
-    }
-    let config = NodeConfig::load(config_file)?;
+    let config = load_config_in_node_release(config_file)?;
     let findings =
         crate::runtime::block_on(async { Ok(dalton_node::diagnose_node(&config, tls).await?) })?;
     Ok(report_findings(&findings))

@@ -5,7 +5,7 @@ use std::path::Path;
 use dalton_client::{Client, ClientConfig};
 use dalton_node::NodeConfig;
 use dalton_testnet::{Launcher, Testnet, create_next_build};
-use dalton_types::{BlockHeader, Release, Stake, ValidatorIndex};
+use dalton_types::{BlockHeader, Height, Release, Stake, ValidatorIndex};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -108,6 +108,11 @@ impl Fixture {
             result.is_err()
         });
         result.unwrap_err().to_string()
+    }
+
+    pub fn find_committed_height(&self, index: u16) -> Option<Height> {
+        let status = self.runtime.block_on(self.client.get_status(ValidatorIndex(index)));
+        Some(status.ok()?.committed_height)
     }
 
     pub fn read_log(&self, index: u16) -> String {

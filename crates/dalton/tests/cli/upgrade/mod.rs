@@ -1,5 +1,6 @@
 //! Scheduled upgrades between two builds whose peer protocols differ.
 
+mod faults;
 mod fixture;
 mod load;
 
