@@ -53,3 +53,6 @@ This is a limit of the design, and no proof for other protocols.
 In `scenarios/cutoff-attack-delayed.toml`, delayed blocks raised the clients' proof timeout to 1.8 s, and a canary stayed with its validator until it was 2 s old. The second copy then needed up to 1.1 s.
 A transaction that a newer one has overtaken now times out after 1 s and is no canary, and a canary leaves after 1.5 s. None of this applies under overload.
 The slowest transaction took 3,133 ms at first, 2,941 ms with the new fetches alone, and 2,717 ms with these. Each figure is one run.
+
+With them, the slowest transaction took 2,230 ms in `cutoff-attack-paused`, 2,364 in its variant with later readings, 2,640 with packet loss and 2,668 in `cutoff-attack-untimely`. None was uncertified.
+The other nine attack files were not run to their end on 64 validators. These runs and the two recoveries above preceded the commit timeout's change to the voters' round trip.
