@@ -49,8 +49,13 @@ const SLOW_RESIZED_NAMES: [&str; 9] = [
     "single-holder-dense-cutoffs",
 ];
 /// These depend on an attack's success or on the order of the leaders, so only `[expect]` requires them.
-const OPTIONAL_ATTACK_NAMES: [&str; 4] =
-    ["attacked_cutoff_count", "withheld_proposal_count", "omitted_bid_count", "future_vote_count"];
+const OPTIONAL_ATTACK_NAMES: [&str; 5] = [
+    "attacked_cutoff_count",
+    "withheld_cutoff_vote_count",
+    "withheld_proposal_count",
+    "omitted_bid_count",
+    "future_vote_count",
+];
 
 fn list_scenarios(directory: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
