@@ -51,7 +51,7 @@ def accept_late_bid(
     for position in recording.positions:
         match recording.transactions.get(position.entry.id), position.entry.result:
             case Transaction(_, _, Bid(auction_id)) as bid, Result.BID_LATE if (
-                auction_id in auctions
+                auction_id in auctions and bid.sender not in recording.random_accounts
             ):
                 cutoff_ms = auctions[auction_id].cutoff_ms
                 if statuses.get(cutoff_ms) == status:
@@ -83,6 +83,19 @@ def test_late_bid_that_was_accepted_by_the_safe_lead(recording: Evidence) -> Non
     tampered, cutoff_ms = accept_late_bid(recording, 250.0)
     assert len(cutoffs.check_accepted_bids(tampered).violations) == 1
     assert not cutoffs.check_accepted_bids(remove_certificate(tampered, cutoff_ms)).violations
+
+
+def test_lost_bid_of_a_random_account_is_judged_if_it_had_authority(recording: Evidence) -> None:
+    tampered, cutoff_ms = accept_late_bid(recording, 250.0)
+    *others, submission = tampered.submissions
+    bid = submission.content
+    assert isinstance(bid, Transaction)
+    keys = [(bid.sender, recording.account_keys[0][1])]
+    for signer, expected_count in ((bid.sender, 1), (bytes(32), 0)):
+        lost = replace(bid, id=cutoff_ms.to_bytes(8) + bytes(32), signers=frozenset([signer]))
+        submissions = [*others, replace(submission, content=lost)]
+        evidence = replace(tampered, submissions=submissions, account_keys=keys)
+        assert len(cutoffs.check_accepted_bids(evidence).violations) == expected_count
 
 
 def count_violations_after_crash(tampered: Evidence, cutoff_ms: int, validator: int) -> int:

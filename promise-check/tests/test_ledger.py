@@ -22,7 +22,7 @@ from promise_check.formats.auctions import AuctionSummary
 from promise_check.formats.events import Revocation
 from promise_check.formats.requests import AccountQuery, AuctionQuery, SupplyQuery
 from promise_check.formats.statements import AccountStatement, AuctionStatement, SupplyStatement
-from promise_check.formats.transactions import Bid, Refusal, Result, Transfer
+from promise_check.formats.transactions import Bid, Refusal, Result, Transaction, Transfer
 from promise_check.local.run import check_no_false_penalty
 from promise_check.local.statements import check_statements
 
@@ -126,6 +126,18 @@ def test_refusal_of_valid_transaction(recording: Evidence, refusal: Refusal) -> 
     refused = replace(first, refusal=refusal, observed_until_ms=first.sent_ms)
     tampered = replace(recording, submissions=[refused])
     assert_detected(refusals.check_truthful_refusals, recording, tampered, refusal.name)
+
+
+def test_false_refusal_of_an_account_that_changes_its_keys(recording: Evidence) -> None:
+    submissions = [
+        replace(item, refusal=Refusal.UNAUTHORIZED, observed_until_ms=item.sent_ms)
+        if isinstance(item.content, Transaction)
+        and item.content.sender in recording.random_accounts
+        else item
+        for item in recording.submissions
+    ]
+    tampered = replace(recording, submissions=submissions)
+    assert_detected(refusals.check_truthful_refusals, recording, tampered, "UNAUTHORIZED")
 
 
 def test_penalized_validator() -> None:

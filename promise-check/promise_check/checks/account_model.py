@@ -1,6 +1,7 @@
 """The rules of docs/accounts.md, for the accounts that the workload registered."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+from copy import deepcopy
 from dataclasses import dataclass, field
 
 from ..formats.accounts import (
@@ -100,11 +101,26 @@ class AccountModel:
         self.proposals: set[bytes] = set()
         # By account, the effective time and the new key.
         self.recoveries: dict[bytes, tuple[int, bytes]] = {}
+        # By account, the block time and the result of each change.
+        self.histories: dict[bytes, list[tuple[int, Profile]]] = defaultdict(list)
 
     def get_profile(self, account: bytes) -> Profile:
         if account not in self.profiles:
             self.profiles[account] = Profile({account: Key()})
         return self.profiles[account]
+
+    def record_profile(self, account: bytes, time_ms: int) -> None:
+        self.histories[account].append((time_ms, deepcopy(self.get_profile(account))))
+
+    def list_profiles(self, account: bytes, start_ms: float, end_ms: float) -> list[Profile]:
+        """Return each profile that `account` had from block time `start_ms` to `end_ms`."""
+        profiles = [Profile({account: Key()})]
+        for time_ms, profile in self.histories[account]:
+            if time_ms < start_ms:
+                profiles = [profile]
+            elif time_ms <= end_ms:
+                profiles.append(profile)
+        return profiles
 
     def apply_recoveries(self, time_ms: int) -> list[bytes]:
         """Return the recovered accounts."""
@@ -112,6 +128,7 @@ class AccountModel:
         for account in accounts:
             profile = self.get_profile(account)
             profile.keys, profile.threshold = {self.recoveries.pop(account)[1]: Key()}, 1
+            self.record_profile(account, time_ms)
         return accounts
 
     def find_failure(self, transaction: Transaction, result: int, time_ms: int) -> Result | None:

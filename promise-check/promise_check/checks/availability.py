@@ -14,8 +14,10 @@ from ..formats.transactions import (
     Postponement,
     Result,
     Transaction,
+    get_expiry_ms,
 )
 from .auction_model import GUARD_MS
+from .ledger_model import replay_chain
 from .refusals import TRANSIENT_REFUSALS
 from .verdict import MAX_HOST_DELAY_MS, Verdict
 
@@ -172,6 +174,15 @@ def list_auction_times(evidence: Evidence) -> dict[bytes, Announcement]:
     return auctions
 
 
+def is_valid_until(evidence: Evidence, bid: Transaction, sent_ms: float, cutoff_ms: int) -> bool:
+    """Only a bid of the random histories can expire, or lack authority, before its cutoff."""
+    start_ms = sent_ms - evidence.tolerance_ms
+    return bid.sender not in evidence.random_accounts or (
+        get_expiry_ms(bid.id) >= cutoff_ms
+        and replay_chain(evidence).has_lasting_authority(bid, start_ms, cutoff_ms)
+    )
+
+
 def check_timely_inclusion(evidence: Evidence) -> Verdict:
     """A valid bid that a healthy validator gets 250 ms before the cutoff counts."""
     verdict = Verdict()
@@ -181,10 +192,10 @@ def check_timely_inclusion(evidence: Evidence) -> Verdict:
     cutoffs_ms, timely_ids = {}, set()
     for submission in evidence.submissions:
         match submission.content:
-            case Transaction(transaction_id, sender, Bid(auction_id)) if (
-                auction_id in auctions and sender not in evidence.random_accounts
-            ):
+            case Transaction(transaction_id, _, Bid(auction_id)) as bid if auction_id in auctions:
                 times = auctions[auction_id]
+                if not is_valid_until(evidence, bid, submission.sent_ms, times.cutoff_ms):
+                    continue
                 if is_sent_in_time(evidence, submission, times):
                     timely_ids.add(transaction_id)
                     if is_covered(evidence, submission, times):

@@ -12,6 +12,7 @@ from .auctions import add_counts
 from .availability import (
     INJECTION_MARGIN_MS,
     SAFE_LEAD_MS,
+    is_valid_until,
     list_auction_times,
     list_healthy_validators,
 )
@@ -98,10 +99,12 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
     confirmed, confirmed_ids = map_confirmed_validators(evidence), set()
     for submission in evidence.submissions:
         match submission.content, submission.accepted_ms:
-            case Transaction(bid_id, sender, Bid(auction_id)), float(time_ms) if (
-                auction_id in auctions and sender not in evidence.random_accounts
+            case Transaction(bid_id, _, Bid(auction_id)) as bid, float(time_ms) if (
+                auction_id in auctions
             ):
                 cutoff_ms = auctions[auction_id].cutoff_ms
+                if not is_valid_until(evidence, bid, submission.sent_ms, cutoff_ms):
+                    continue
                 if time_ms <= cutoff_ms - SAFE_LEAD_MS - evidence.clock_error_ms:
                     accepted_ids.add(bid_id)
                     is_confirmed = submission.validator in confirmed.get(cutoff_ms, ())

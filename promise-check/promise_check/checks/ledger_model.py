@@ -94,10 +94,22 @@ class LedgerModel:
         self.balances[transfer.recipient] += transfer.amount_cents
         return Result.APPLIED
 
-    def find_authorized_copy(self, transaction: Transaction) -> Transaction | None:
-        profile, operation = self.accounts.get_profile(transaction.sender), transaction.operation
+    def find_auctioneer(self, transaction: Transaction) -> bytes | None:
+        operation = transaction.operation
         auction = isinstance(operation, Bid) and self.sealed.auctions.get(operation.auction_id)
-        auctioneer = auction.auctioneer if auction else None
+        return auction.auctioneer if auction else None
+
+    def has_lasting_authority(
+        self, transaction: Transaction, start_ms: float, end_ms: float
+    ) -> bool:
+        """Return whether its signers had authority at each block time in the period."""
+        profiles = self.accounts.list_profiles(transaction.sender, start_ms, end_ms)
+        auctioneer = self.find_auctioneer(transaction)
+        return all(profile.has_authority(transaction, auctioneer) for profile in profiles)
+
+    def find_authorized_copy(self, transaction: Transaction) -> Transaction | None:
+        profile = self.accounts.get_profile(transaction.sender)
+        auctioneer = self.find_auctioneer(transaction)
         copies = self.evidence.transaction_copies[transaction.id]
         return next((item for item in copies if profile.has_authority(item, auctioneer)), None)
 
@@ -107,8 +119,10 @@ class LedgerModel:
         header, result = position.header, position.entry.result
         if isinstance(operation, KeyOperation):
             result = self.accounts.get_profile(sender).change_keys(operation)
+            self.accounts.record_profile(sender, header.time_ms)
         else:
             result = self.accounts.execute_control(sender, operation, result, header.time_ms)
+            self.accounts.record_profile(operation.account, header.time_ms)
         match operation:
             case KeyRemoval(key) | KeyRotation(key, _) if result == Result.APPLIED:
                 self.revocations[header.height] += self.sealed.revoke_bids(sender, key)

@@ -10,6 +10,8 @@ from ..formats.transactions import (
     Transaction,
     get_expiry_ms,
 )
+from .ledger_model import replay_chain
+from .staleness import MAX_STALENESS_MS
 from .verdict import Verdict
 
 REFUSAL_TIMEOUT_MS = 10_000
@@ -67,17 +69,19 @@ def check_truthful_refusals(evidence: Evidence) -> Verdict:
     """A valid transaction is refused only as overloaded, unavailable or, once it is, expired."""
     verdict = Verdict()
     accounts = list_accounts(evidence)
-    rekeyed = evidence.random_accounts | {
-        item.sender for item in evidence.transactions.values() if item.signers != {item.sender}
-    }
+    model = replay_chain(evidence)
+    # A validator judges authority by a block of at most this age.
+    max_age_ms = MAX_STALENESS_MS + evidence.genesis.block_interval_ms
     for submission in evidence.submissions:
         content, refusal = submission.content, submission.refusal
         if isinstance(content, Refusal) or list_required_refusals(submission, accounts):
             continue
         allowed = {None, *TRANSIENT_REFUSALS}
-        if content.sender in rekeyed:
+        start_ms = submission.sent_ms - max_age_ms - evidence.tolerance_ms
+        end_ms = submission.observed_until_ms + evidence.tolerance_ms
+        if refusal is not None and not model.has_lasting_authority(content, start_ms, end_ms):
             allowed.add(Refusal.UNAUTHORIZED)
-        if get_expiry_ms(content.id) <= submission.observed_until_ms + evidence.tolerance_ms:
+        if get_expiry_ms(content.id) <= end_ms:
             allowed.add(Refusal.EXPIRED)
         if refusal == Refusal.UNKNOWN_SENDER:
             # True of a validator that is behind; check_stale_answers bounds how far.
