@@ -184,11 +184,17 @@ impl Proposals {
             false => create_honest_vote(index, votes[index]),
         };
         let quorum: Vec<_> = (0..HONEST_COUNT).map(get_vote).collect();
+        let first_quorum =
+            Vec::from_iter((0..HONEST_COUNT).map(|it| create_honest_vote(it, votes[it])));
         let is_held = state.validators.iter().any(|validator| validator.holds_bid);
         [None, Some((0, &[BID][..]))].into_iter().all(|vote| {
             let certificate = create_certificate(&statements, shown, vote);
-            let block = self.derive_block(&TimeVoteSet::pack(&quorum), Some(certificate));
-            block.is_some_and(|block| is_held || !block.counts_bid)
+            let [first_block, block] = [&first_quorum, &quorum]
+                .map(|it| self.derive_block(&TimeVoteSet::pack(it), Some(certificate.clone())));
+            let is_fetchable = |block: Block| is_held || !block.counts_bid;
+            // Only at a missed close do the time votes give the batches, and need that replacement.
+            first_block.is_some_and(|it| is_fetchable(it) || it.status == CloseStatus::Missed)
+                && block.is_some_and(is_fetchable)
         })
     }
 
