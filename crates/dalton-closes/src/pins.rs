@@ -7,16 +7,15 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use dalton_types::replica::BatchLookup;
-use dalton_types::{Application, BatchId, Timestamp, TransactionId};
+use dalton_types::{Application, BatchId, Timestamp, Transaction};
 
-/// Returns the cutoff and the id of each bid in `batch_ids` whose cutoff is in `period_ms` and cannot be
-/// extended.
-pub fn list_unextendable_bids<'a>(
+/// Returns each bid in `batch_ids` whose cutoff is in `period_ms` and cannot be extended, with that cutoff.
+pub fn list_unextendable_bids<'a, 'b>(
     application: &impl Application,
-    batches: &impl BatchLookup,
+    batches: &'b impl BatchLookup,
     batch_ids: impl Iterator<Item = &'a BatchId>,
     period_ms: RangeInclusive<Timestamp>,
-) -> Vec<(Timestamp, TransactionId)> {
+) -> Vec<(Timestamp, &'b Transaction)> {
     let is_in_period = |cutoff_ms: &Timestamp| period_ms.contains(cutoff_ms);
     if application.find_next_cutoff(period_ms.start().subtract_ms(1)).filter(is_in_period).is_none()
     {
@@ -27,8 +26,7 @@ pub fn list_unextendable_bids<'a>(
         .filter_map(|transaction| {
             let auction = transaction.get_body().operation.get_bid_auction()?;
             let cutoff_ms = application.find_auction_cutoff(&auction).filter(is_in_period)?;
-            (!application.is_auction_extendable(&auction))
-                .then(|| (cutoff_ms, transaction.get_id()))
+            (!application.is_auction_extendable(&auction)).then_some((cutoff_ms, transaction))
         })
         .collect()
 }

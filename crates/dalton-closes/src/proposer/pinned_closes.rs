@@ -6,8 +6,8 @@ use std::ops::Range;
 use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::replica::{BatchSource, ChainView, OwnedEnvironment, Timer};
 use dalton_types::{
-    BlockHeader, BlockVotes, CUTOFF_GUARD_MS, Derivation, RulesVersion, Timestamp, TransactionId,
-    VotePin,
+    BlockHeader, BlockVotes, CUTOFF_GUARD_MS, Derivation, Digest, RulesVersion, Timestamp,
+    Transaction, VotePin,
 };
 
 use super::Proposer;
@@ -25,12 +25,20 @@ pub(super) struct PinnedCloses {
     /// Of more than `f` stake, if there are such closes.
     pins: Vec<VotePin>,
     /// The bids of the previous blocks, if those were pinned. A client sends several copies of each.
-    proposed_bids: BTreeSet<TransactionId>,
+    proposed_bids: BTreeSet<Digest>,
 }
 
 impl PinnedCloses {
     pub fn get_range(&self) -> Option<Range<Timestamp>> {
         self.closes_ms.clone()
+    }
+
+    /// Returns whether one of `bids` is new. It compares the signatures too, or a copy that another key
+    /// has signed, and that execution drops, would displace the original.
+    fn record_bids<'a>(&mut self, bids: impl Iterator<Item = &'a Transaction>) -> bool {
+        let previous_count = self.proposed_bids.len();
+        self.proposed_bids.extend(bids.map(Transaction::hash_with_signatures));
+        self.proposed_bids.len() > previous_count
     }
 
     /// Returns the state for the block after the proposed one.
@@ -106,13 +114,29 @@ impl Proposer {
             let period_ms = derivation.time_ms..=env.now.to_timestamp().add_ms(CUTOFF_GUARD_MS);
             let bids =
                 list_unextendable_bids(chain.get_application(), batches, ids.iter(), period_ms);
-            let previous_count = pinned.proposed_bids.len();
-            pinned.proposed_bids.extend(bids.into_iter().map(|(_, id)| id));
-            if pinned.proposed_bids.len() > previous_count {
+            if pinned.record_bids(bids.into_iter().map(|(_, bid)| bid)) {
                 return Some(BlockVotes { pins: pinned.pins.clone(), ..votes });
             }
             leadership.selections.clear();
             pinned.closes_ms.as_mut()?.start = derivation.time_ms.add_ms(1);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dalton_types::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_that_another_key_has_signed_does_not_make_the_original_a_duplicate() {
+        let chain = TestChain::new(&[1], 2);
+        let body = chain.sign_transfer(0, Timestamp(1)).get_body().clone();
+        let [original, copy] = [0, 1]
+            .map(|signer| Transaction::sign_jointly(&[&chain.account_keys[signer]], body.clone()));
+        let mut closes = PinnedCloses::default();
+        let are_new = [&copy, &original, &original].map(|it| closes.record_bids([it].into_iter()));
+        assert_eq!(are_new, [true, true, false]);
     }
 }
