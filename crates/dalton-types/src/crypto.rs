@@ -5,11 +5,10 @@
 
 use std::sync::Arc;
 
-use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography_curve25519::signing;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 pub use dalton_ed25519::Ed25519Backend;
 use dalton_ed25519::SignedMessage;
+use ed25519_dalek::{Signer as _, SigningKey};
 use zeroize::Zeroizing;
 
 use crate::Digest;
@@ -85,6 +84,10 @@ pub enum Domain {
 }
 
 impl Domain {
+    pub fn create_signed_bytes(self, digest: &Digest) -> Vec<u8> {
+        [&[self.get_name().len() as u8], self.get_name(), &digest.0].concat()
+    }
+
     /// Returns the signed name, which includes the format version.
     pub const fn get_name(self) -> &'static [u8] {
         match self {
@@ -200,10 +203,7 @@ impl SignatureScheme for Ed25519Backend {
 
 /// An Ed25519 private key, erased from memory when dropped.
 #[derive(Clone)]
-pub struct PrivateKey {
-    seed: Zeroizing<[u8; 32]>,
-    key: signing::SigningKey,
-}
+pub struct PrivateKey(SigningKey);
 
 impl PrivateKey {
     pub fn generate() -> Self {
@@ -212,29 +212,27 @@ impl PrivateKey {
 
     /// Derives the key from an RFC 8032 seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let key = signing::SigningKey::decode(Copying(&seed[..])).expect("any 32 bytes decode");
-        Self { seed: Zeroizing::new(*seed), key }
+        Self(SigningKey::from_bytes(seed))
     }
 
     pub fn get_seed(&self) -> &[u8; 32] {
-        &self.seed
+        self.0.as_bytes()
     }
 }
 
 impl Signer for PrivateKey {
     fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.key.verifying_key().as_ref().try_into().expect("a key has 32 bytes"))
+        PublicKey(self.0.verifying_key().to_bytes())
     }
 
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature {
-        let signature = self.key.sign(domain.get_name(), &digest.0);
-        Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
+        Signature(self.0.sign(&domain.create_signed_bytes(digest)).to_bytes())
     }
 }
 
 impl BidSigner for PrivateKey {
     fn derive_sealing_secret(&self, _: &[u8]) -> std::io::Result<Zeroizing<[u8; 32]>> {
-        Ok(self.seed.clone())
+        Ok(Zeroizing::new(*self.get_seed()))
     }
 }
 
