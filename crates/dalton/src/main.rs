@@ -1,5 +1,7 @@
 //! The `dalton` command.
 
+#[cfg(test)]
+mod command_reference;
 mod commands;
 mod connection;
 mod format;
