@@ -167,8 +167,7 @@ impl Pkcs11Key {
     }
 
     fn try_sign(&self, domain: Domain, digest: &Digest) -> Result<Signature, Pkcs11Error> {
-        let name = domain.get_name();
-        let message = [&[name.len() as u8], name, &digest.0].concat();
+        let message = domain.create_signed_bytes(digest);
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let bytes =
             lock_mutex(&self.objects).session.sign(&mechanism, self.private_key, &message)?;
