@@ -27,3 +27,8 @@ adds the delay took 0.7 at 200,000 tx/s. So a validator had under three cores. T
 - The machines are out of CPU at 200,000 tx/s: 7% idle in a profile, and verification waited 1.4 cores for a processor. The "idle half" of 0.4.0's runs was the tunnel, the kernel and the host.
 - **The peak, which passes in the simulator and on 16 processes, fails here.** Each client machine resent about 100,000 transactions.
 - The load generator was 420 to 630 ms late at p99, because it seals at the send time. So only 21,000 and 23,000 of the 30,000 bids were valid, and the run understates the peak.
+
+## The second cluster
+
+**The question.** All missed bids had entered at the gateways' validators, whose interfaces dropped 14 to 21% of their packets in the cutoff's second. They sent each bid to 63 peers, at 130 to 150 MB/s.
+Do the pacing of bids and the refusal of transfers before a cutoff end those misses? One host has no such interface, and 16 validators send a quarter of those bytes, so it takes 64 machines again.
