@@ -32,3 +32,20 @@ adds the delay took 0.7 at 200,000 tx/s. So a validator had under three cores. T
 
 **The question.** All missed bids had entered at the gateways' validators, whose interfaces dropped 14 to 21% of their packets in the cutoff's second. They sent each bid to 63 peers, at 130 to 150 MB/s.
 Do the pacing of bids and the refusal of transfers before a cutoff end those misses? One host has no such interface, and 16 validators send a quarter of those bytes, so it takes 64 machines again.
+
+Commit 20652c80, one run per row. The cluster was held for 8 minutes (40 core-hours), and then given back. Its machines were worse than the first: verification took 57% more CPU time
+at the same load, the hosts withheld up to 0.8 cores, and the system clocks were up to 130 ms apart (one validator stepped by 94 ms, the others by at most 28).
+
+| Scenario | p50 / p99, ms | Bids' p99 | Timely bids missed; of those, accepted | Valid bids | View changes |
+| --- | --- | --- | --- | --- | --- |
+| `reference` | 544 / 736 | | | | 0 |
+| `cutoff-peak` | 8,640 / 16,671 | 8,606 | **1,333; 253** | 29,333 | 2 |
+| `cutoff-peak` | 6,682 / 18,051 | 8,740 | **836; 242** | 28,340 | 1 |
+| `cutoff-peak` with transfers at 120,000 tx/s | 762 / 5,047 | 3,350 | **1,537; 312** | 29,456 | 0 |
+
+**The answer is no.** The two clusters cannot be compared, because the generator now sends nearly all bids in time and the machines differ. We should have run the old validator beside the new one.
+The checker reads each machine's own clock, so some of the "timely" bids may not have been. The ledger's count of valid bids does not depend on that, and it is short too.
+
+- Bids waited about 130 ms between reaching a validator and being accepted, and 1,600 to 2,800 were refused. The `clients` and `admission` threads used 5% of a core each, and waited 20% of the time for one.
+- With 120,000 tx/s the loss is as large, although the first cluster carried that rate without bids. So the bids' own cost is the first suspect: three copies of each, their repetition in bid slots, and no relays.
+- For the next cluster: step every machine's clock to one reference first, and alternate the builds.
