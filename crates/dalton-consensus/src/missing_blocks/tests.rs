@@ -65,13 +65,13 @@ fn request_heights(harness: &mut Harness, missing: &mut MissingBlocks) -> Vec<(u
     harness.take_messages().into_iter().flat_map(list_heights).collect()
 }
 
-/// The quorum waits for this validator, which is 5,000 blocks behind.
+/// The quorum waits for this validator, which is 9,000 blocks behind.
 fn create_halted_harness() -> Harness {
     let mut harness = Harness::new(7);
     (1..7).for_each(|peer| {
-        harness.change_status(peer, |it| (it.committed_height, it.is_voter) = (Height(5000), false))
+        harness.change_status(peer, |it| (it.committed_height, it.is_voter) = (Height(9000), false))
     });
-    harness.chain.witnessed_height = Height(5000);
+    harness.chain.witnessed_height = Height(9000);
     harness
 }
 
