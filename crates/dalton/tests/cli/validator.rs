@@ -71,6 +71,7 @@ fn organizations_that_come_before_the_first_block_start_with_new_chain() {
     })
     .unwrap();
     let mut testnet = Testnet::new(layout, Lifetime::Attached).unwrap();
+    let launcher = Launcher::new(PROGRAM, ["node", "start", "--config"]);
     for index in 0..4 {
         std::fs::remove_dir_all(testnet.get_layout().get_data_directory(ValidatorIndex(index)))
             .unwrap();
@@ -85,12 +86,13 @@ fn organizations_that_come_before_the_first_block_start_with_new_chain() {
                 .status
                 .success()
         });
-        testnet
-            .start_validator(
-                ValidatorIndex(index),
-                &Launcher::new(PROGRAM, ["node", "start", "--config"]),
-            )
-            .unwrap();
+        // A third validator would complete the quorum, and commit before the last one is initialized.
+        if index < 2 {
+            testnet.start_validator(ValidatorIndex(index), &launcher).unwrap();
+        }
+    }
+    for index in 2..4 {
+        testnet.start_validator(ValidatorIndex(index), &launcher).unwrap();
     }
     wait_until("all vote", || {
         workspace.run_json(0, "validator list")["states"]
