@@ -87,3 +87,6 @@ That halves the directions that must work together. Clusters of up to 10 equal v
 **Still open.** Each phase waits up to 0.5 s for a retransmission on some link, because a vote's copy leaves within the same burst. The timeouts do not allow for that, so views fail. Later copies were not tried.
 
 **Two bytes mattered.** The first version made a probe 12 bytes instead of 10, and `overload-links-fivefold` then left a validator unconfirmed in 4 of 6 seeds instead of none. That was not traced. The sizes are now unchanged.
+
+**The independent check advised against it**, because it narrows `quorum_required`. It stays for now. Without it, bursts of 5% loss stop a bare quorum, which breaks `recovery`, and such loss is far likelier than
+one-way partitions that rotate within a round trip. Agreement does not depend on either rule. A rule that keeps both promises is still to be found.
