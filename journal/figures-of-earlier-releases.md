@@ -330,3 +330,43 @@ bid keys are confirmed. The figures are from one run each on the same busy machi
 A sealed bid takes 1 to 4 µs, and an empty block 3 µs however many loans are open.
 
 With one auctioneer and 4 bids each, the result of up to 2,048 bidders is in the block after the last key, and that of 8,000 at most seven blocks after it.
+## The peer network
+
+In virtual time, on a link with a 200 ms round trip and a 1,500-byte MTU:
+
+    cargo test -p dalton-transport --test transport -- --nocapture
+
+| Case | Result |
+| --- | --- |
+| Votes at 1% and 5% loss | 0.2% and 1.5% are over 11 ms late |
+| Chunks that step from 2 to 10 MB/s, at 5% loss or with bursts of loss | None is delayed |
+| `Bulk` on 100 Mbit/s at 0%, 1% and 5% loss | 12.0, 11.8 and 9.6 MB/s |
+| Catch-up on an uplink that eight links, with round trips of 2 to 282 ms, fill to two thirds | It takes 0.98 of the spare 1.0 MB/s; chunks wait 16 ms, and 40 ms at p99 |
+| Those links offered 3.2 times their uplink | After 3 s, 1.9% of the packets are dropped |
+
+The mesh benchmark runs 64 endpoints in one process on loopback. Each sends and receives 9.8 MB/s, as at 40,000 tx/s.
+
+    cargo run --release -p dalton-network --example mesh_benchmark -- emulated 8    # or direct; the chunk interval in ms
+
+With a chunk every 8 ms, an endpoint took 0.16 cores with emulated delays and 0.17 without, in one run each on a 32-core AMD EPYC virtual machine
+that had other load. After a partition of 32 from 32, with round trips up to 325 ms, all sessions were back within 213 to 260 ms.
+On separate four-core machines with a 1,500-byte MTU, the network thread of release 0.3.0 took 0.30 cores at 40,000 tx/s and 0.18 at 2,000.
+
+## Storage
+
+    cargo run --release -p dalton-storage --example storage_benchmark -- DIRECTORY --block-count 27
+
+Each store writes 10 MB/s, as at 40,000 tx/s. The figures are from a 32-core virtual machine with one virtio
+disk and ext4, whose processors were busy with other work. Ranges are over three runs. They exclude the tail
+copy, which adds one write and sync to each entry.
+
+| Case | Entry with proposal, p50 / p99 | Entry without, p50 / p99 |
+| --- | --- | --- |
+| One store (`--store-count 1 --block-count 160`, one run) | 1.7 / 7 ms | 1.0 / 5 ms |
+| 64 stores | 7.6 to 7.9 / 13 to 15 ms | 6.7 to 7.2 / 11 to 14 ms |
+| 64 stores that all write a snapshot (`--snapshot-mib 48`) | 10 to 14 / 25 to 141 ms | 9 to 12 / 16 to 89 ms |
+
+A store takes about 0.02 cores. Opening took at most 120 ms. A lookup that reads the fingerprints of 160
+blocks of 6,000 transactions took 20 ms from disk and 2.6 ms from the page cache; the worst case at that
+load is 800 blocks. Without transparent huge pages (`madvise` or `always`), the 64-store median with a proposal is 13 to 15 ms.
+
