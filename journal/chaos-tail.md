@@ -55,3 +55,13 @@ After these changes, 537 seeds of `chaos.toml` ran from 2001000, and 515 of `cha
 | 2101164 | The chain's first commit takes 2.4 s | Passes |
 
 In the last two, one honest validator requests the next view while the links are still being set up, and the liars' requests then depose an honest leader. That cause is not fixed.
+
+On 27ee4411, seeds 20000000 to 20000999 ran for each file. The next thousand was stopped unfinished, for lack of CPU time. None of these is traced.
+
+| File | Seed | Violation |
+| --- | --- | --- |
+| `chaos.toml` | 20000027 | A recovery of 2,009 ms |
+| | 20000595 | `bounded_influence`: block 16 skips a close that had a quorum |
+| | 20001054 | A recovery of 2,194 ms |
+| `chaos-recovery-leaders.toml` | 20000795 | `fair_capacity`: a pause of 2,431 ms |
+| | 20001054 | A recovery of 2,044 ms |

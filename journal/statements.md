@@ -57,3 +57,12 @@ The process reached 608 MB. The host's limit of 20,000 descriptors excluded 25,0
 ## Open
 
 An archive that advances each page by one position delays a statement without limit, as it could before with one millisecond. `--archive` avoids it.
+
+## The cost at the reference load
+
+With 16 validators in six regions at 40,000 tx/s on an idle 32-core host, release 0.4.0 and 5ba40f23 ran alternately. This compares all changes of the release together, savings included.
+
+| Build | Cores per validator | p99, ms |
+| --- | --- | --- |
+| 0.4.0 | 1.06, 1.03, 1.02 | 557, 566, 558 |
+| 5ba40f23 | 1.04, 1.04, 0.97 | 567, 567, 559 |
