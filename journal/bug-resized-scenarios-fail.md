@@ -56,7 +56,7 @@ On 5ba40f23, 10 of the 373 variants in CI failed, beside those with marks. Six a
 
 | Variant | Result |
 | --- | --- |
-| 64: `network-bandwidth-limit` | 1,488 of 10,000 tx/s, and pauses of up to 12.7 s. With 13 validators the links are 86% used, so 63 peers probably overload them, but the goodput should not collapse |
+| 64: `network-bandwidth-limit` | 1,488 of 10,000 tx/s, and pauses of up to 12.7 s. With 13 validators the links are 86% used, so 63 peers probably overload them, but the goodput should not collapse. At 5df594e8 it was 427 tx/s |
 | 64: `chaos-seed-9200231`, `chaos-successive-fetch-timeouts` | Recoveries of 3,488 and 2,457 ms |
 | 64: `censorship-with-lossy-voters` | p99 2,896 ms |
 | 50 ms: `hidden-batches-in-backlog`, `chaos-silent-sources` | A recovery of 2,217 ms; a gap of 6,133 ms against 6,000 |

@@ -77,7 +77,8 @@ fn create_halted_harness() -> Harness {
 
 #[test]
 fn many_small_blocks_are_requested_at_once_but_few_large_ones() {
-    for (size_bytes, expected_height) in [(1000, MAX_WINDOW_BLOCK_COUNT), (1 << 20, 6)] {
+    // The small blocks must also fit the byte windows of the six sources.
+    for (size_bytes, expected_height) in [(500, MAX_WINDOW_BLOCK_COUNT), (1 << 20, 6)] {
         let mut missing = MissingBlocks::default();
         missing.sizes_bytes.insert(Height(1), size_bytes);
         let requests = request_heights(&mut create_halted_harness(), &mut missing);
