@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dalton_types::{
-    AuctionId, Height, Refusal, TransactionCertificate, TransactionId, ValidatorIndex,
+    AuctionId, GatewayIndex, Height, Refusal, TransactionCertificate, TransactionId, ValidatorIndex,
 };
 
 use crate::protocol::CommittedTransaction;
@@ -67,12 +67,14 @@ pub enum TransactionState {
     Expired,
 }
 
-/// A part of the ledger state after the block at `height`, signed by more than `f` stake.
+/// A part of the ledger state after the block at `height`.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct StateAtHeight<T> {
     pub height: Height,
     /// `None` if the ledger does not hold it.
     pub value: Option<T>,
+    /// The gateway whose signed claim this is, or `None` if more than `f` stake has signed it.
+    pub gateway: Option<GatewayIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -108,7 +110,7 @@ pub enum LookupError {
     Misdirected { detail: String },
     #[error("validator {0} has no endpoint")]
     NoEndpoint(ValidatorIndex),
-    #[error("validator {validator} at {address}: {detail}")]
+    #[error("{} at {address}: {detail}", crate::protocol::describe_node(*validator))]
     ValidatorFailed { validator: ValidatorIndex, address: String, detail: String },
     #[error("archive at {address}: {detail}")]
     ArchiveFailed { address: String, detail: String },

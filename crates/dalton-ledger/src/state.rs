@@ -98,14 +98,21 @@ pub(crate) struct State {
 }
 
 /// A [`State`] without its hash indexes. It shares its memory with the state that it came from.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StateImage {
     epoch: Epoch,
     configuration: Configuration,
     pub head: Head,
-    accounts: AccountsImage,
+    pub accounts: AccountsImage,
     bids: BidsImage,
     positions: PositionsImage,
+}
+
+impl StateImage {
+    /// Consumes the encoding of the fields before `accounts`.
+    pub fn skip_to_accounts(reader: &mut impl std::io::Read) -> std::io::Result<()> {
+        <(Epoch, Configuration, Head)>::deserialize_reader(reader).map(drop)
+    }
 }
 
 impl State {

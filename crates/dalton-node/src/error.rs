@@ -68,12 +68,17 @@ pub enum NodeError {
         "the chain has switched to release {release}, and this binary is release {}",
         crate::get_running_release()
     )]
-    ReleaseRequired { release: Release, handover: Option<Box<dalton_validator::Handover>> },
+    ReleaseRequired { release: Release, handover: Option<Box<crate::upgrade::ProcessHandover>> },
     #[error(
         "the store holds block {0}, but an approved chain recovery has discarded it, or retired keys \
          signed it; keep the store as evidence and for its earlier blocks, and start on an empty one"
     )]
     DiscardedArchiveBlock(dalton_types::Height),
+    #[error(
+        "the data directory holds block {0}, but an approved chain recovery has discarded it, or \
+         retired keys signed it; keep the directory as evidence, and start on an empty one"
+    )]
+    DiscardedGatewayBlock(dalton_types::Height),
     #[error(transparent)]
     Upgrade(#[from] crate::UpgradeError),
     #[error(transparent)]

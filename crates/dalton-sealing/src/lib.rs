@@ -4,6 +4,7 @@
 //! it follows the committed ledger and hands the cryptography to workers as [`Job`]s.
 
 mod bid;
+mod cipher;
 mod coordinator;
 mod generator;
 mod job;

@@ -4,6 +4,7 @@
 
 mod archives;
 mod error;
+mod gateways;
 mod layout;
 mod next_build;
 mod ports;

@@ -203,7 +203,8 @@ impl Operation {
         let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });
         let is_of_version_4 = |change: &_| {
             use ConfigurationChange::{
-                ScheduleRelease, SetOperatorControls, SetRecoveryLeaders, SetRecoveryRole,
+                RemoveGateway, ScheduleRelease, SetGateway, SetOperatorControls,
+                SetRecoveryLeaders, SetRecoveryRole,
             };
             matches!(
                 change,
@@ -211,6 +212,8 @@ impl Operation {
                     | SetOperatorControls { .. }
                     | SetRecoveryRole { .. }
                     | ScheduleRelease { .. }
+                    | SetGateway { .. }
+                    | RemoveGateway { .. }
             )
         };
         match self {

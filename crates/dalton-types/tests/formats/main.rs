@@ -5,6 +5,7 @@ mod batches;
 mod certificates;
 mod configurations;
 mod decoding;
+mod gateways;
 mod genesis;
 mod golden;
 mod merkle;

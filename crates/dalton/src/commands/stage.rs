@@ -1,4 +1,4 @@
-//! `node stage` and `archive stage`.
+//! The `stage` command of `node`, `archive` and `gateway`.
 
 use std::io::Seek;
 use std::path::{Path, PathBuf};
@@ -29,7 +29,7 @@ pub struct StageArguments {
 }
 
 impl StageArguments {
-    /// `command` is `node` or `archive`.
+    /// `command` is `node`, `archive` or `gateway`.
     pub fn stage_release(&self, command: &str, store: &ReleaseStore) -> Result<Report> {
         let Some(binary) = &self.binary else {
             let removed = store.remove_staged()?;
