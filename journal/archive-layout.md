@@ -59,4 +59,4 @@ Nothing was run against Amazon S3 itself.
 ## Client signatures
 
 A certificate covers each batch's digest and its validity mark, so verifying client signatures again detects only a dishonest quorum. It is an
-option, like execution, which has the same purpose. docs/storage.md#the-archive has the cost of both.
+option, like execution, which has the same purpose. docs/archive.md has the cost of both.

@@ -7,7 +7,7 @@ exceeded a link, or if an auction's creation failed beside any Byzantine validat
 
 **Fix in `dalton-bench`.**
 
-- Every wait is judged. The limit grows only by what injected delay and sync time cost the fastest honest quorum ([docs/testing.md#scenarios](../docs/testing.md#scenarios)). The trips and
+- Every wait is judged. The limit grows only by what injected delay and sync time cost the fastest honest quorum ([docs/reports.md](../docs/reports.md#checks)). The trips and
   syncs were counted from the protocol before the first run, and not tuned. They assume a view change, and that every trip crosses the delayed link.
 - `recovery` has no allowance for Byzantine leaders. `fair_capacity` keeps it, because that promise assumes an honest leader.
 - `median_accuracy` compares every block with the median honest reading. It is a check of its own because about a fifth of the chaos seeds fail it, and

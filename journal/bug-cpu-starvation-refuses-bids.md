@@ -21,4 +21,4 @@ and `a_full_queue_evicts_only_from_its_heaviest_connection` failed. The queue is
 
 **Fix.** The priority is strict in the 2 s before a cutoff. A flood of bids can stop transfers only then.
 
-**Replaced** by [a thread for bids](bid-priority.md). Its test is `a_bid_is_verified_while_a_group_of_transfers_is_in_progress`.
+**Test.** `transfers_displace_no_bid_before_a_cutoff`. `transfers_displace_no_bid_within_three_quarters_of_the_verification_rate` covers the rest.

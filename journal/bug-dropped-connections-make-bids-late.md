@@ -6,7 +6,7 @@ An independent model tester found this. A bidder's established connections lost 
 
 **Rejected.** Redialling after a short silence would resend everything to validators that are only slow.
 
-**Fix.** When a status query is overdue, the client asks on one new connection, and replaces the old ones only if that answer comes well before theirs ([routing](../docs/client.md#routing)). Lookups had the same fault and use the same check. In the script, both bids are now dated 0.5 s after the send.
+**Fix.** When a status query is overdue, the client asks on one new connection, and replaces the old ones only if that answer comes well before theirs ([routing](../docs/routing.md)). Lookups had the same fault and use the same check. In the script, both bids are now dated 0.5 s after the send.
 
 **Cost.** A silent validator gets one more connection per client in 5 s, or one per second while it refuses them, and a late request is followed by a status query.
 

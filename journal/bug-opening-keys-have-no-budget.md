@@ -1,4 +1,4 @@
-# One block verifies any number of opening keys
+# One block verifies any number of opening keys (open)
 
 **Found** as a known issue without a test: with hundreds of auctions at one cutoff, other closes were `degraded` or `partial`.
 
@@ -13,4 +13,4 @@ A validator that is slower than the submitters verifies the others on the protoc
 | Limit the rate of each submitter | Each has other auctions, so the total grows with the validators. Faulty ones ignore it |
 | Verify on workers when a batch arrives | Batch checks would need each auction's sealing key, which is ledger state, and votes would wait for them |
 
-**Fixed** by a fourth option: [defer the keys beyond a budget](result-latency.md#large-books-and-many-auctions).
+**Expected to fail.** `known_issue_one_block_verifies_any_number_of_opening_keys` counts the verifications of one block.

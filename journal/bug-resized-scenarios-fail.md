@@ -8,7 +8,7 @@ last indexes, so a fault aimed at a liar hit an honest validator.
 **Failed first answer.** A list in the test allowed 20 figures to be 0, and excused five bounds and two violations. An independent model reviewer noted that resized runs also skipped `[failure_bounds]`.
 Those runs tested nothing, and the list hid validators that did not converge.
 
-**Fix.** Each validator of the file becomes a [group](../docs/testing.md#scenarios). A unit test checks, for every subset of 4, 7 and 13 validators with equal stakes, that its groups are a quorum exactly if it is one.
+**Fix.** Each validator of the file becomes a [group](../docs/simulator.md#resizing). A unit test checks, for every subset of 4, 7 and 13 validators with equal stakes, that its groups are a quorum exactly if it is one.
 A resized run has the checks of a small one, and the list is gone. Scaling each selector by itself was rejected, because two faults would no longer overlap as they do in the file.
 
 Five scenarios need a particular leader, which follows from the genesis. They now name it with `validators.first_leader`.

@@ -44,17 +44,3 @@ A model that had not written the code read the changes since 5df594e8 for what `
 | `confirmed_inclusion` skips a refused auction | Yes. `timely_inclusion` still judges its bids |
 | A switch of release excuses late time votes | Yes, now that it is one restart and no bid |
 | A backlog needs a gap of 350 ms | Yes. It changes nothing from 117 ms blocks on, and the 50 ms variants that bound the figure have gaps of seconds |
-
-## Later corrections
-
-Another model, which had not written them, read the test changes of 6ce9d9cf, 3525fc39 and eb2efcf5.
-
-| Change | As strict? |
-| --- | --- |
-| `cutoff-attack-busy-clients-later-readings` with 50 ms blocks needed six attacked cutoffs | No. It needs seven again, of eight |
-| The window test used blocks of 500 bytes instead of 1,000 | No: nothing required 2,048 blocks of 1,000 bytes. It now has both cases |
-| `sealed-opening-uneven-stake` with 64 kills another group | Yes. The former fault exceeded `f`, and the bounds are the same. Only the small file shows that rebalancing is needed |
-| `late-proposal-to-some-validators` with 64 expects 18 view changes | Yes: exactly one per Byzantine leader, as before |
-| Its liars withhold votes 300 ms later with 50 ms blocks | Yes. The attack must occur, with the same two view changes |
-| Six variants got marks | No. They record open bugs, with bounds, and the marks remain |
-| `organizations_that_come_before_the_first_block_start_with_new_chain` starts its third validator later | Yes for the case in its name, which the former order did not ensure. Three initializations still meet running peers |

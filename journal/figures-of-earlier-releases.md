@@ -6,7 +6,7 @@ The manual held these measurements of releases 0.2.0 to 0.4.0, and of early buil
 
 ### At a cutoff
 
-`dalton-bench simulate scenarios/NAME.toml`, with seed 1: 64 validators in six regions, of which 21 [attack](../docs/testing.md#scenarios) the cutoffs of
+`dalton-bench simulate scenarios/NAME.toml`, with seed 1: 64 validators in six regions, of which 21 [attack](../docs/scenarios.md#byzantine) the cutoffs of
 7 sealed auctions and steer the cluster's clock ahead. Probe bids come from every region, 10 ms apart. No bid made after a cutoff
 counted, no close was `degraded` or `missed`, and no view changed. Paused and delayed validators made closes `partial`. These scenarios set `verify_all_signatures = false`, unlike a node's default.
 
@@ -33,7 +33,7 @@ counted, no close was `degraded` or `missed`, and no view changed. Paused and de
 Whole validators in the simulator: 64 in six regions, of which 21 lie, at light load and with seed 1.
 Honest sources are spread over ±20 ms, except under drift. No honest validator was penalized. The
 simulator's timers are at most 0.25 ms late, and a real host adds its own lateness to the influence
-and the close spread. [Reports](../docs/testing.md#scenarios) defines the figures.
+and the close spread. [Reports](../docs/reports.md) defines the figures.
 
     dalton-bench simulate scenarios/NAME.toml
 
@@ -149,7 +149,7 @@ blocks, which takes about 22 s at that rate.
 
 ## Archive nodes
 
-`scenarios/archive.toml` runs 4 validators at 40,000 tx/s for 30 minutes. Release 0.2.0 ran it once on [separate virtual machines](../docs/testing.md#validators-on-other-machines)
+`scenarios/archive.toml` runs 4 validators at 40,000 tx/s for 30 minutes. Release 0.2.0 ran it once on [separate virtual machines](../docs/scenarios.md#validators-on-other-machines)
 in four regions, with directory stores, and all 72 million transactions were read back. `dalton-bench run scenarios/archive-catch-up.toml` ran on one 32-core virtual machine.
 
 | Figure | Value |
@@ -370,224 +370,3 @@ A store takes about 0.02 cores. Opening took at most 120 ms. A lookup that reads
 blocks of 6,000 transactions took 20 ms from disk and 2.6 ms from the page cache; the worst case at that
 load is 800 blocks. Without transparent huge pages (`madvise` or `always`), the 64-store median with a proposal is 13 to 15 ms.
 
-
-## Release 0.3.0 on separate machines
-
-### Method
-
-**The figures in this section are from release 0.3.0**, unless they name another. Release 0.4.0 has not run on separate machines.
-The journal [compares the two](cost-of-the-0.4.0-fixes.md) on one host.
-
-Unless a row says otherwise, there are 64 validators in the six reference regions, 40,000 transfers/s of 250 bytes, 1,000,000 accounts with Zipf skew 1.0,
-and 150 ms blocks. Each validator has a four-core virtual machine (AMD EPYC with AVX-512 IFMA), and each region has one more for its clients. The MTU is 1,500.
-A tunnel on each machine adds the delay and loss. With the kernel it takes about 0.8 cores. The hosts were shared: they withheld 0.2 cores from the average machine, and up to 2 from the worst.
-
-The files are in `scenarios/machines/`. Run `dalton-bench prepare FILE`, then `node`, `load` and `check` ([scenarios](../docs/testing.md#validators-on-other-machines)).
-Each entry is one run of 6 to 15 s, as p50 / p99 in ms. Rows marked * are from slightly earlier builds of 0.3.0.
-
-The *probe* is a separate program with only Dalton's message pattern: no client, cryptography, execution or disk. It ran on the same machines, and gives their network floor.
-
-### Latency
-
-Every transaction was certified. Cores and wide-area traffic are means per validator.
-
-| File | Case | Dalton | Probe | Cores | Wide-area MB/s |
-| --- | --- | --- | --- | --- | --- |
-| `reference` | Even load | 472 / 605; 467 / 590; 479 / 605 | 419 / 549 | 0.80 | 10.0 |
-| `loss` | 1% loss between regions | 499 / 631; 511 / 646; 494 / 630 | 438 / 570 | 0.89 | 10.3 |
-| `six-entries` | Load enters at six validators, skew 1.2 | 470 / 603; 476 / 599; 469 / 588 | 419 / 548 | 0.71 | 2.1 |
-| `loss-six-entries-auctions` | Both, with sealed auctions. Last-second bids had a p99 of 616 ms. | 500 / 643 | | 0.91 | 4.6 |
-| `faulty-relays` | Both, with 21 faulty relays | 512 / 677 | | 0.75 | 2.9 |
-| `single-entry` | All clients start at one validator | 447 / 551 | | 0.75 | 2.2 |
-| `one-region`* | All clients in one region | 424 / 504 | | 0.72 | 2.2 |
-| `triple-load`* | 120,000 tx/s, with a higher [capacity](../docs/capacity.md) | 536 / 668; 550 / 708 | | 1.5 | 28.8 |
-| `short-blocks`* | 50 ms blocks | 427 / 514 | 361 / 464 | 0.88 | 10.2 |
-| `reference` | Two of the four cores offline | 565 / 748 | | 0.75 | 10.0 |
-| `128-validators`* | Two per machine, with 4 view changes | 823 / 1,580 | | 0.84 | 11.0 |
-
-Uneven load ramps up by half per second. On a steeper step the entry validators refuse some of it, and clients [spread](../docs/client.md#routing) over their region.
-The slowest request of the second `loss` run took 4.4 s.
-
-`scenarios/reference.toml` runs all 64 validators on one host. A shared 32-vCPU host was too slow for it: in one run of 12 s each, 0.3.0 committed 28,800 tx/s there, and 0.2.0 24,000.
-
-### Latency budget
-
-The mean time per stage in ms, from the report's `stage_` fields, for the first run of each case.
-
-| Stage | Even load | 1% loss | 120,000 tx/s* | 2,000 tx/s* |
-| --- | --- | --- | --- | --- |
-| Submission to the block's close | 152 | 162 | 162 | 140 |
-| Time votes and the proposal | 128 | 134 | 151 | 125 |
-| Wait for batches and signatures | 1 | 2 | 1 | 0 |
-| Execution and the log sync | 7 | 8 | 17 | 7 |
-| Prepare votes | 88 | 90 | 99 | 92 |
-| The second log sync | 2 | 2 | 2 | 3 |
-| Commit votes | 87 | 94 | 92 | 82 |
-
-The leader was in us-east for the first two columns and in us-west for the others. Without computation, in the simulator of release 0.2.0, the three message stages took 109, 79 and 77 ms.
-So most of the gap to the floor is in those stages. Each hop waits for nearly the slowest of the 43 nearest validators, and passes through its tunnel, network thread and protocol thread.
-
-### Against other systems
-
-| Case | Release 0.2.0, alternately with the runs above | Mysticeti, BBR | Mysticeti, CUBIC |
-| --- | --- | --- | --- |
-| Even load | 477 / 600; 476 / 604; 487 / 615 (CUBIC, 0.51 cores) | 1,090 / 2,600 | 4,200 / 8,100 |
-| 1% loss | 747 / 993; 742 / 910; 737 / 893 (BBR, 0.61 cores) | 4,900 / 9,900 | |
-| Six entries | 700 / 1,653; 663 / 1,843; 655 / 1,322 (CUBIC, 0.48 cores) | 17,000 / 20,000 | 16,000 / 19,000 |
-
-Release 0.2.0 has the TCP congestion control that suits it best in each case. With even load and no loss it is as fast as 0.3.0, on less CPU time.
-
-Mysticeti (asonnino/mysticeti 885ae9f, with fsync and otherwise its defaults) has no client hop, client signature, execution or certificate, and its latency ends at each validator's commit.
-It did not keep up with the load at this MTU: it committed 38,000 tx/s in its best run, 32,000 with loss and under 6,000 with six entries. Its figures are therefore those of a growing queue.
-
-### Floods, bursts and cutoffs
-
-All these runs are from slightly earlier builds. Each attack has 21 Byzantine validators and three sealed auctions. Clients kept 39,000 tx/s or more, no view changed,
-no timely bid was missed, and no bid made after a cutoff counted.
-
-| File | Case | p50 / p99, ms | Safe lead, ms |
-| --- | --- | --- | --- |
-| `false-queue-delay` | False delays, and one validator flooded | 467 / 592 | 125 |
-| `hidden-batches` | Each batch reaches one honest validator | 495 / 771 | 125 |
-| `flooding-batches` | Full buckets and bid overdrafts | 509 / 789 | 150 |
-| `flooding-bursts` | Twice the bucket and overdraft at each cutoff | 552 / 1,110 | 150 |
-| `flooding-excess` | Eight times the buckets | 752 / 1,369 | 150 |
-| `cutoff-attack-paused` | A Byzantine leader; run without the pauses | 546 / 953 | 150 |
-
-A burst fills the 3 s before a cutoff, without a warm-up to its rate. Transfers beyond the capacity are refused. No view changed.
-
-| File | Offered | p50 / p99 of those certified, ms | Refused | Timely bids missed |
-| --- | --- | --- | --- | --- |
-| `cutoff-burst` | 200,000 tx/s with 20,000 bids/s | 529 / 924 | 442,000 | 0 |
-| `cutoff-burst-transfers` | 300,000 tx/s with 20,000 bids/s | 517 / 1,013 | 735,000 | 0 |
-| `cutoff-burst-overload` | 300,000 tx/s with 30,000 bids/s | 542 / 1,290 | 764,000 | 270 |
-
-Each bid goes to three validators, so 30,000 bids/s alone are 22 MB/s. Of those 270 bids, 119 had been accepted by the safe lead, and the close was [`partial`](../docs/cutoffs.md#unconfirmed-validators).
-
-### Signature checks
-
-With `verify_all_signatures = false` a validator accepts a batch that more than `f` stake has verified. With release 0.2.0 on these machines, that cut the verification from 0.19 to 0.07 cores.
-
-## Sizing with release 0.3.0
-
-### What a validator uses
-
-These are means over 64 four-core virtual machines with IFMA and an MTU of 1,500, with 250-byte transfers between 1,000,000 accounts.
-A core is a vCPU. [The method](#method) has the commands.
-
-| Load, tx/s | Cores | Network / protocol / verification threads | Peak memory, MB | Packets/s each way | Sent, MB/s |
-| --- | --- | --- | --- | --- | --- |
-| 40,000 | 0.8 | 0.26 / 0.22 / 0.20 | 560 | 11,000 | 12 |
-| 120,000 | 1.5 | 0.41 / 0.37 / 0.58 | 630 | 26,000 | 35 |
-
-The busiest validator takes up to half as much CPU time again. At 2,000 tx/s a validator still takes 0.34 cores.
-
-With `limits.reserved_memory_mib` at 256 instead of 320 the peak is about 500 MB. Beyond the machines' ceiling p99 rises to about 1 s, and at twice the ceiling throughput falls by about 10%. Real-time threads lower p99 by about 30 ms.
-
-### What IFMA changes
-
-`grep -c avx512ifma /proc/cpuinfo` prints 0 on a machine without it. AMD has it from Zen 4, and Intel's servers from Ice Lake.
-The node selects its signature library at run time. Both give identical results, so one chain can mix processors.
-
-| | With IFMA | With AVX2 only |
-| --- | --- | --- |
-| One signature in a large group | 5 to 7 µs | 11 to 21 µs, the most with distinct senders |
-| Verification at 40,000 tx/s | 0.2 cores | 0.65 to 0.9 cores |
-| Suggested cores for 40,000 tx/s | 4 | 4 |
-| Suggested cores for 120,000 tx/s | 4 | 8, by extrapolation |
-
-Arm uses NEON, and has not been measured. To measure a machine, run `cargo bench -p dalton-types --bench signature_cost`.
-[Attestations](../docs/protocol.md#client-signatures) save about two thirds of the verification, and rely on at most `f` stake being Byzantine.
-
-### Large auctions
-
-The validators [share](../docs/sealing.md#sharing-the-pairings) the opening of bids, on cores that nothing else needs. These are three runs each of 8,000 bidders with
-4 bids, on 7 validators without IFMA at 40,000 tx/s. Without an auction p99 was 551 to 562 ms.
-
-| Cores per validator | Book | Cutoff to result | p99 of other transactions meanwhile |
-| --- | --- | --- | --- |
-| 4 | One auction | 3.7 to 4.0 s | 587 ms |
-| 4 | Ten auctions | 3.1 to 3.2 s | 583 to 585 ms |
-| 2 | One auction | 5.3 to 5.9 s | 581 to 626 ms |
-
-No run changed the view. On 64 four-core machines, `scenarios/machines/8000-bidders.toml` took 3.3 s.
-
-## Failures and recovery
-
-The first three rows are from release 0.3.0 on 64 separate machines ([method](#method)). The others are from `dalton-bench simulate scenarios/FILE`, which charges
-almost nothing for computation; those at 40,000 tx/s were run with 10,000 to 100,000 accounts. Each row is one run, with 64 validators in six regions at 40,000 tx/s unless it says otherwise.
-A recovery lasts from the end of the fault to the first commit of a block that closed after it.
-
-| File | Case | Result |
-| --- | --- | --- |
-| `machines/leader-failure.toml` | The leader freezes for 4 s | Commit gap 539 ms, slowest request 1,110 ms |
-| `machines/region-failure.toml` | Its region freezes 500 ms before a cutoff | No timely bid lost, gap 656 ms, p99 of the worst second 2,126 ms |
-| `machines/21-down.toml` | 21 validators down | p99 830 ms |
-| `slow-leaders.toml`, 2,000 tx/s | A slow disk, slow links, then all disks slow | Each leader is replaced within 3 s, and none for the last case |
-| `recovery-full-load.toml` | No quorum for 10 s, across a cutoff | Recovery 451 ms; p99 548 ms from 5 s later |
-| `recovery-full-load-21-down.toml` | No quorum for 10 s; the leader and 20 others stay down | Recovery 1,225 ms; p99 772 ms from 5 s later |
-| `recovery-2min.toml`, reduced to 16 validators at 10,000 tx/s | No quorum for 2 minutes | Recovery 377 ms; p99 537 ms from 5 s later |
-| `catch-up-after-pause.toml` | The leader resumes after 3 s, at 400 Mbit/s | Current within 2 s |
-| `catch-up-shared-bandwidth.toml`, 16 validators | Catch-up with 30% spare bandwidth | The others' p99 rises from 567 to 621 ms |
-
-**Restart.** `dalton-bench run scenarios/restart-replay.toml`, with 4 validators on one busy 32-vCPU host, took 1.4 and 2.7 s from process start to the first commit,
-with 131 and 85 blocks to replay. That host certified about 35,000 tx/s. With a load average of 90 it took 7.1 s. The longest replay, about 350 blocks, is not measured.
-
-**Chaos.** `dalton-bench simulate scenarios/chaos.toml --seeds FIRST..END` prints the distribution of each seed's longest recovery. Over 1,000 seeds of release 0.3.0, whose checker left out disturbed recoveries and Byzantine leaders' views, it was 164 ms at p50,
-772 ms at p90 and 1,174 ms at p99. The recoveries that miss 2 s are [known issues](../README.md#known-issues).
-
-**Rolling restart.** The longest commit gap was 308 to 373 ms in four runs of `scenarios/rolling-restart.toml`, reduced to 16 validators at 2,000 tx/s,
-with a development build on a shared 32-core host.
-
-**Batches with one holder.** Simulated with 22 validators and 10 MB at a cutoff, commits paused for 0.9 s on links of 1 Gbit/s, and for 1.7 s, with a view change, at 330 Mbit/s per validator.
-
-## Faults on separate machines
-
-These runs used release 0.2.0 or earlier, whose peer links were TCP.
-Seven validators on separate 2-core virtual machines, in three regions 70 to 130 ms apart, ran for 12 minutes at
-5,000 tx/s, [laid out](../docs/testing.md#validators-on-other-machines) by `dalton-bench prepare`. A power loss discarded unsynced
-writes. [`promise-check`](../promise-check/README.md) found no violation, and none of 3.5 million certified transactions
-was lost, moved or doubled. Times are within about 0.1 s.
-
-| Fault | Runs | Result |
-| --- | --- | --- |
-| Power loss on one or two validators | 6 | At most 1.0 s between commits with the leader among them, otherwise 0.4 s |
-| Power loss on all | 6 | Commits resume 1.5 to 1.8 s after the restart command |
-| A pause, or a one-way or region partition, that leaves a quorum | 3 | At most 0.4 s between commits |
-| The same without a quorum | 4 | Commits resume 0.4 to 0.5 s after healing |
-| No quorum for 135 s, with packets silently dropped | 1 | 0.5 s after healing |
-| No quorum for 15 s, with two validators staying down | 1 | 1.4 s after healing |
-| A replaced machine; a restored old data directory | 1 each | It votes again about 2 s after its start, and has every block within 10 s |
-| Two slow disks (20 operations/s), the leader's among them | 1 | At most 1.6 s between commits |
-| A full disk | 1 | The node exits, and is current 2 s after a restart with free space |
-
-A run of 4 minutes at 2,000 tx/s added two archive nodes, pruning and 200 sealed auctions, with power losses on validators and archives, three wiped disks, a pause and two
-partitions. All 35 verdicts of `promise-check` passed.
-
-## Epoch boundaries
-
-The simulator gives these ranges over five seeds, each with three `restake` faults in 20 s, for 64
-validators on the reference topology at 500 tx/s (`dalton-bench simulate`, [testing.md](../docs/testing.md#scenarios)):
-
-| Validators down | Longest commit gap without a boundary | With boundaries | Longest certificate latency without | With |
-| --- | --- | --- | --- | --- |
-| 0 | 151 ms | 387 to 421 ms | 550 to 578 ms | 802 to 850 ms |
-| 21 | 151 ms | 729 to 820 ms | 901 to 1,042 ms | 1,405 to 1,601 ms |
-
-## Results on imperfect networks
-
-`dalton-bench simulate scenarios/network-NAME.toml`: 64 validators, 40,000 tx/s and 1,500-byte packets, with seed 1. Runs of 4 s were shortened
-from 10 s. Every transaction was certified, and no probe bid was missed. [Real machines](#method) add computation and scheduling delays.
-
-| `NAME` | Measured, s | p50, ms | p99, ms | `wide_area_sent_mb_per_s` |
-| --- | --- | --- | --- | --- |
-| `even-load` | 4 | 419 | 546 | 9.9 |
-| `loss-1-percent` | 4 | 423 | 548 | 10.2 |
-| `loss-5-percent` | 4 | 449 | 575 | 10.5 |
-| `loss-bursts` | 4 | 487 | 695 | 10.4 |
-| `reordering` | 4 | 447 | 567 | 10.2 |
-| `uplink-limit` | 4 | 422 | 546 | 10.1 |
-| `short-blocks` | 4 | 394 | 475 | 10.2 |
-| `six-entries` | 10 | 406 | 539 | 2.1 |
-| `last-second-bids` | 7 | 430 | 552 | 2.9 |
-| `one-region` | 10 | 363 | 437 | 2.2 |

@@ -23,11 +23,3 @@ from `crypto-bigint` was expected to be faster than decompression, but took 12 t
 
 - The entries of a bidder list, which would be 400 decompressions per transaction. Such a key cannot bid, so no money is at stake. The
   command line and both clients refuse it, to catch the typing error.
-
-## The batch test
-
-With 10,000,000 accounts, decompression took nearly all of the 16.3 s of a genesis state on four cores. A key is a point if one field element is a square, and that property is multiplicative.
-So `curve_membership.rs` multiplies those elements in 256 random buckets, eight times, and tests only the products. The genesis state then took 1.8 s, together with
-[the faster index](start-time.md) (one run each). A batch that fails is checked singly, so a table with many unusable keys is as slow as before.
-
-An unusable key passes with a probability of at most 2^-64, on the validator's own randomness. Deferring the check on an empty disk was not built: catch-up executes blocks during a download, and needs it at once.

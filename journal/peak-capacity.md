@@ -52,7 +52,7 @@ Simulated with the [flow controller](flow-control.md), one seed per row. Sizes a
 - **A refill of its own for bid slots added to the capacity.** With a cutoff every 2.6 s, `catch-up-under-flood` had a gap of 2,365 ms. It passes with the shared refill.
   With only a fifth of it, `transfers-slow-repayment-of-bids` had 188 to 297 refused timely bids, so a high debt now gets all of it.
 - **One region gets 5/18 of all copies,** because it is the nearest to three others. With 48 MB it was full 345 ms before the cutoff, and retries went through its validators one by one.
-  That was the one missed bid, and 207 with 21 flooders. The larger overdraft and the two [client rules](../docs/client.md#routing) were measured only together.
+  That was the one missed bid, and 207 with 21 flooders. The larger overdraft and the two [client rules](../docs/routing.md#resending) were measured only together.
   With 60 MB, `cutoff-peak-flood` still missed 95 bids on 64 validators, though none on 16, and a frozen region cost one. With 86 MB neither costs one.
 - Queueing transfers behind the bids was not built. At a gateway's first endpoint they would wait for over 1 s, by arithmetic.
 - The bids' p99 now follows verification: the last second needs about 350,000 signatures per second, which is all that two simulated workers do.
@@ -81,7 +81,7 @@ so that a single peak seldom reaches it. No other value was tried.
 
 ## Open
 
-[The manual](../docs/performance.md#at-a-cutoffs-peak) has the runs on 64 validators. On 16, with 86 MB, the pause and the frozen region cost no bid.
+[The manual](../docs/capacity.md#at-a-cutoffs-peak) has the runs on 64 validators. On 16, with 86 MB, the pause and the frozen region cost no bid.
 
 - `flooding-saved-buckets` exceeds its bound of 750 ms. 21 overdrafts are 28 MB in one block, or about 430 ms of verification. A smaller overdraft loses bids, so the next step is the minimum charge.
 - The 546 ms of `flooding-bursts` is probably no gain. Its flooders send twice their limits, so peers discard their largest batches.

@@ -46,13 +46,3 @@ Without the handover, the process test lost 6 of 1,659 accepted transactions. Wi
 
 The hardened unit was not run under systemd. A validator switched and restarted as process 1 of its own namespace, as an unprivileged user, with a read-only root and
 the unit's system call and `MemoryDenyWriteExecute` filters. That showed that the old binary's `node doctor` called every peer incompatible, so it now executes the current release too.
-
-## Passing the ledger
-
-On six cores and a busy disk, commits paused for **12,795 ms**: the snapshot 3 s before the switch was not written in time, so the genesis state was rebuilt and 315 blocks were replayed.
-That snapshot is gone. The old program now encodes its last state into a second anonymous file. The new one uses the disk only if the switch interrupted a scheduled snapshot.
-
-With the six validators and the load generator on six saturated cores, the longest gaps were 1,650, 1,706 and 1,808 ms. Only the first run passed: the others, which ran side by side, committed under 24,000 tx/s, left about 700,000 transactions uncertified and missed about 1,000 bids. The old build left 880,000 and missed all 3,200. The slowest transactions took 25 to 31 s. In the first run, 60 ms went to stopping, 100 to encoding, `execve` and the storage,
-180 to the ledger, 450 to connecting, and the rest to a view change and the first commit. The clock aligned as the quorum became reachable on two of the three validators examined, so passing its alignment was not built.
-
-The first version gave a state inherited at height 0 a digest, where headers carry the genesis id. Two process tests with an empty disk found that.

@@ -49,42 +49,3 @@ The checker reads each machine's own clock, so some of the "timely" bids may not
 - Bids waited about 130 ms between reaching a validator and being accepted, and 1,600 to 2,800 were refused. The `clients` and `admission` threads used 5% of a core each, and waited 20% of the time for one.
 - With 120,000 tx/s the loss is as large, although the first cluster carried that rate without bids. So the bids' own cost is the first suspect: three copies of each, their repetition in bid slots, and no relays.
 - For the next cluster: step every machine's clock to one reference first, and alternate the builds.
-
-## The third cluster
-
-**The question.** Are the bids lost to their own cost, to the transfers beside them, or to the clock error of the second cluster? The simulator and 16 processes on a 32-core host lose none, and the suspected cost
-grows with the number of peers, so it takes 64 machines. Every clock is stepped to one reference before each run. The runs are the full peak, its bids over only 40,000 transfers/s, and the reference load
-beside the network floor, each with a profile.
-
-Commit 3525fc39, with clocks within 2 ms. The cluster was held for 7 minutes (37 core-hours), and then given back.
-
-| Run | p50 / p99, ms | Bids' p99 | Timely bids missed; of those, accepted | Refused |
-| --- | --- | --- | --- | --- |
-| The floor, leader in us-east | 439 / 569 | | | |
-| `reference`, leader in us-west | 492 / 615 | | | |
-| The peak's bids over 40,000 transfers/s | 574 / 2,711 | 2,309 | **79; 28** | 330 |
-| `cutoff-peak` | 3,461 / 12,151 | 4,142 | **204; 80** | 1,289 |
-| The same without real-time threads | 5,725 / 9,679 | 5,843 | **939; 663** | 578 |
-
-**The bids' own cost loses them,** and the clock error had multiplied the second cluster's count. Every validator's traffic rose from 13 to 45 MB/s with the bids, and to between 80 and 100 once they were repeated.
-Interfaces drop from about 60 MB/s. One first endpoint dropped 147,000 packets/s. The leader then waited 2 s for the lost batches, on machines that were idle again.
-The guess that real-time threads starve the tunnel was wrong. So was the guess that clock error makes the 16 ms of leader influence: timers are that late.
-
-## The fourth cluster
-
-**The question.** With each bid sent once, and transfers that yield to bids, does the peak still lose any? The simulator's new short queue says no, but it was fitted to the third cluster, and the last fix
-also passed locally. The same machines time the results of large books, whose pairings a 32-core host cannot do for 64 validators, and 200,000 tx/s for 60 s.
-
-Commit 890d0680 **with the 1,200 ms bid window, which was [not released](bid-bursts.md)**. The cluster was held for 9 minutes (47 core-hours), and then given back. No baseline ran beside it.
-
-| Run | p50 / p99, ms | Bids' p99 | Timely bids missed; of those, accepted | Cutoff to result, ms | Influence, ms |
-| --- | --- | --- | --- | --- | --- |
-| The peak's bids over 40,000 transfers/s | 540 / 1,662 | 1,669 | **5; 3** | 2,811 | 10 |
-| `cutoff-peak` | 1,559 / 7,993 | 1,992 | **103; 29** | 3,033 | 39 |
-| `cutoff-peak` | 1,376 / 8,083 | 1,859 | **22; 20** | 3,184 | 21 |
-| `high-load`, 12 s | 877 / 3,398 | | | | 78 |
-| `results-20000-bids` | 491 / 639 | | 0 | 1,391 | 5 |
-| `results-100000-bids` | 488 / 626 | | 0 | 3,035 | 7 |
-
-**It loses fewer, but not none.** The safe lead fell from 1,000 ms to between 225 and 300. A first endpoint still offers 80 to 94 MB/s, and drops up to 28,000 packets/s: its 2,500 bids/s to 63 peers fill the interface
-without any repetition. So a fix also needs relays for a busy owner's bids, or clients that spread their first copy.

@@ -47,7 +47,9 @@ impl Lookup {
             Self::EstimatedTime => format_json(client.estimate_cluster_time().await?),
             Self::Height => format_json(client.get_auction(AuctionId::ZERO).await?.height),
             Self::Transaction { id } => format_json(client.get_transaction(id).await?),
-            Self::Account { public_key } => format_json(client.get_account(public_key).await?),
+            Self::Account { public_key } => {
+                format_json(client.get_account(public_key).await?.value)
+            }
             Self::Auction { auction_id } => {
                 format_json(client.get_sealed_auction(auction_id).await?.value)
             }

@@ -9,29 +9,6 @@
 //! otherwise counts as damaged.
 //!
 //! Every function needs a Tokio runtime. Verification runs on the global Rayon pool.
-//!
-//! # Objects
-//!
-//! | Object | Content |
-//! | --- | --- |
-//! | `root` | Chain id, store id, `window_ms`, and the first and last window. Rewritten after each window; if it is lost or old, a listing of the indexes gives the last window. Without indexes, the segments do |
-//! | `segments/W/DIGEST` | About 32 MiB of blocks, named by its BLAKE3 hash. Each block is one Zstandard frame of its record and batches |
-//! | `repaired-segments/W/DIGEST` | The same, written by a repair |
-//! | `indexes/W` | A table of the window's segments, blocks and buckets, with the headers before and at its end. Then the buckets, which map 41-bit fingerprints of transaction ids and accounts to blocks |
-//! | `index-proofs/W-KEY` | The certified confirmation in which the archive node with that key committed to the index's root. It can be recomputed, so its loss is not damage |
-//! | `fragments/W/FIRST-LAST` | An index of the blocks with those heights, in a window that cannot be completed |
-//! | `fragment-markers/W/FIRST-LAST` | Empty, and written after the fragment, so that its loss is reported |
-//! | `tails/W-HEIGHT` | The unfinished segment of the open window, written after 2 s without a block, for `archive restore` and `chain recover` |
-//! | `heights/N` | The window of height `512 N + 1` |
-//! | `auctions/ID` | The height at which a sealed auction finished |
-//! | `configurations/N` | The proof of configuration `N` |
-//! | `snapshots/HEIGHT` | A compressed snapshot, checked against the header 128 blocks above it |
-//! | `snapshot-markers/HEIGHT` | Empty, and written after the snapshot, so that its loss is reported |
-//!
-//! Metadata is Borsh, after `DALTARCH`, format version 1 and its length, and before a BLAKE3
-//! checksum that covers the object's name. The first block of a later window commits a window, by a
-//! conditional write of its index. If a window's first blocks are lost, its index has a zero
-//! `configuration_hash` in place of the preceding header.
 
 mod archive;
 mod auction_catalog;

@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use dalton_types::{CertifiedHeader, Height, SNAPSHOT_DISTANCE_BLOCKS, SnapshotId};
+use dalton_types::{
+    CertifiedHeader, Digest, Height, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_DISTANCE_BLOCKS, SnapshotId,
+};
 use futures_util::TryStreamExt;
 
 use crate::layout::{
@@ -26,7 +28,8 @@ pub struct ArchivedSnapshot {
 impl Archive {
     /// Stores the encoding of a snapshot, after checking it against `id`.
     pub async fn store_snapshot(&self, id: SnapshotId, bytes: Bytes) -> Result<()> {
-        let compress = move || id.matches_bytes(&bytes).then(|| compress_bytes(&bytes));
+        let compress =
+            move || (compute_digest(&bytes) == id.digest).then(|| compress_bytes(&bytes));
         let frame = run_blocking(compress).await.ok_or(ArchiveError::InvalidSnapshot(id.height))?;
         let get_path = |prefix| get_snapshot_path(prefix, id.height);
         self.store.write_large_object(&get_path(SNAPSHOT_PREFIX), frame.into()).await?;
@@ -74,7 +77,8 @@ impl Archive {
         let frame = self.store.read_object(&path).await?;
         let decode = move || {
             let bytes = decompress_bytes(&frame, MAX_SNAPSHOT_BYTES)?;
-            let is_certified = certified_id.height == height && certified_id.matches_bytes(&bytes);
+            let is_certified =
+                SnapshotId { height, digest: compute_digest(&bytes) } == certified_id;
             is_certified.then_some(bytes).ok_or("it does not have the certified digest".to_owned())
         };
         let bytes = run_blocking(decode).await;
@@ -105,4 +109,9 @@ impl Archive {
     fn get_max_snapshot_height(&self) -> Height {
         self.get_end().last_height.subtract_blocks(SNAPSHOT_DISTANCE_BLOCKS)
     }
+}
+
+fn compute_digest(bytes: &[u8]) -> Digest {
+    let chunk_digests: Vec<_> = bytes.chunks(SNAPSHOT_CHUNK_BYTES).map(Digest::hash_bulk).collect();
+    SnapshotId::compute_digest(&chunk_digests)
 }

@@ -11,9 +11,6 @@ use dalton_types::{
 
 /// While nothing commits, an owner's allowance grows for this long.
 const MAX_BACKLOG_MS: u64 = 5000;
-/// An owner's uncommitted transfers, in buckets. Timely commits leave it about one at the full refill
-/// rate. The limit ends the load on whatever delays the commits, and bounds what precedes a cutoff's block.
-const MAX_UNCOMMITTED_BUCKET_COUNT: u64 = 2;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Allowance {
@@ -21,8 +18,6 @@ pub struct Allowance {
     /// What bid slots have overdrawn as of the last committed block.
     pub committed_debt_bytes: u64,
     /// What the blocks after that one can hold in regular slots, up to the present.
-    pub credit_bytes: u64,
-    /// The part of `credit_bytes` that an honest owner fills.
     pub committable_bytes: u64,
 }
 
@@ -33,10 +28,11 @@ impl Allowance {
             let mut buckets = budgets.get_buckets(owner, &rate, 0);
             let committed_debt_bytes = buckets.get_bid_debt_bytes();
             buckets.refill(rate.bytes_per_s, elapsed_ms.min(MAX_BACKLOG_MS), i64::MAX as u64);
-            let credit_bytes = buckets.regular.get_credit_bytes();
-            let committable_bytes =
-                credit_bytes.min(MAX_UNCOMMITTED_BUCKET_COUNT * rate.bucket_bytes);
-            Self { rate, committed_debt_bytes, credit_bytes, committable_bytes }
+            Self {
+                rate,
+                committed_debt_bytes,
+                committable_bytes: buckets.regular.get_credit_bytes(),
+            }
         };
         let rates = context.validators.iter_indexes().zip(budgets.list_rates(context));
         rates.map(create_allowance).collect()
@@ -103,22 +99,5 @@ impl<B: Balance> LocalBucket<B> {
         *refilled_at = *refilled_at + Duration::from_millis(elapsed_ms);
         bucket.refill(self.bytes_per_s, elapsed_ms, self.size_bytes);
         bucket
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use dalton_types::testing::TestChain;
-
-    use super::*;
-
-    #[test]
-    fn without_commits_an_owner_fills_two_buckets_and_its_peers_allow_more() {
-        let context = TestChain::new(&[1; 64], 1).context;
-        let limits = [0, 300, 3000].map(|elapsed_ms| {
-            let allowance = Allowance::list_all(&context, &OwnerBudgets::IDLE, elapsed_ms)[0];
-            (allowance.committable_bytes, allowance.credit_bytes)
-        });
-        assert_eq!(limits, [(562_500, 562_500), (900_000, 900_000), (1_125_000, 3_937_500)]);
     }
 }

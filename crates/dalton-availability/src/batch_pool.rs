@@ -38,7 +38,9 @@ pub enum SignatureState {
     Unverified,
     /// The batch waits for others to form a group.
     Queued,
-    Verifying,
+    Verifying {
+        started_at: MonotonicTime,
+    },
     /// The batch has been verified, or is void by its format.
     Known,
 }
@@ -86,8 +88,6 @@ pub struct BatchPool {
     /// Committed batches until they expire, because time votes may still list them.
     committed: foldhash::HashMap<BatchId, Height>,
     committed_time_ms: Timestamp,
-    /// The batches in [`SignatureState::Verifying`], and since when.
-    verifications: BTreeMap<BatchId, MonotonicTime>,
     early_attestations: EarlyAttestations,
 }
 
@@ -96,7 +96,6 @@ impl BatchPool {
         Self {
             uncommitted: context.validators.iter_indexes().map(|_| BTreeMap::new()).collect(),
             limits: Vec::new(),
-            verifications: BTreeMap::new(),
             committed: foldhash::HashMap::default(),
             early_attestations: EarlyAttestations::default(),
             committed_time_ms: context.genesis_header.time_ms,
@@ -186,7 +185,7 @@ impl BatchPool {
         let owner = id.owner.to_usize();
         self.get_allowance(id.owner).is_some_and(|allowance| {
             sum_bytes(self.uncommitted[owner].range(..=id).map(|(id, _)| id))
-                <= allowance.credit_bytes + allowance.rate.get_granted_overdraft_bytes()
+                <= allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
         })
     }
 
@@ -201,7 +200,7 @@ impl BatchPool {
             allowance.rate.bytes_per_s * self.context.parameters.block_interval_ms / 1000;
         let overdraft_bytes = allowance.rate.get_granted_overdraft_bytes();
         if u64::from(id.size_bytes) > refill_bytes
-            && sum_bytes(self.verifications.keys()) > SHORT_QUEUE_BYTES
+            && sum_bytes(self.iter_verifications().map(|(id, _)| id)) > SHORT_QUEUE_BYTES
         {
             return false;
         }
@@ -214,7 +213,7 @@ impl BatchPool {
     /// another honest validator can get support for many times that.
     pub fn list_prefetchable(&self, supported: &[BatchId]) -> Vec<BatchId> {
         let get_limit = |OwnerLimits { allowance, .. }: &OwnerLimits| {
-            allowance.credit_bytes + allowance.rate.get_granted_overdraft_bytes()
+            allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
         };
         let mut free_bytes: Vec<_> = self.limits.iter().map(get_limit).collect();
         let try_charge = |id: &BatchId| {
@@ -247,23 +246,16 @@ impl BatchPool {
         }
     }
 
-    /// Yields each batch whose verification is in progress, and when that was requested.
-    pub fn iter_verifications(&self) -> impl Iterator<Item = (&BatchId, MonotonicTime)> {
-        self.verifications.iter().map(|(id, &started_at)| (id, started_at))
+    /// Returns when the oldest verification that is still in progress was requested.
+    pub fn find_oldest_verification_start(&self) -> Option<MonotonicTime> {
+        self.iter_verifications().map(|(_, started_at)| started_at).min()
     }
 
-    /// Returns the batch for a worker, if the pool still holds it.
-    pub fn start_verification(&mut self, now: MonotonicTime, id: &BatchId) -> Option<Arc<Batch>> {
-        let pooled = self.get_batch_mut(id)?;
-        pooled.state = SignatureState::Verifying;
-        let batch = Arc::clone(&pooled.batch);
-        self.verifications.insert(*id, now);
-        Some(batch)
-    }
-
-    /// Returns when the verification started.
-    pub fn finish_verification(&mut self, id: &BatchId) -> Option<MonotonicTime> {
-        self.verifications.remove(id)
+    fn iter_verifications(&self) -> impl Iterator<Item = (&BatchId, MonotonicTime)> {
+        self.uncommitted.iter().flatten().filter_map(|(id, pooled)| match pooled.state {
+            SignatureState::Verifying { started_at } => Some((id, started_at)),
+            _ => None,
+        })
     }
 
     /// Returns what a vote for `close_ms`, the instant `closed_at`, lists.
@@ -317,9 +309,7 @@ impl BatchPool {
         let (time_ms, parameters) = (record.header.time_ms, &self.context.parameters);
         self.committed_time_ms = time_ms;
         self.committed.retain(|id, _| !id.is_expired_at(time_ms, parameters));
-        self.verifications.retain(|id, _| !id.is_expired_at(time_ms, parameters));
         for listed in &record.batches {
-            self.verifications.remove(&listed.id);
             self.uncommitted[listed.id.owner.to_usize()].remove(&listed.id);
             self.committed.insert(listed.id, record.header.height);
         }
@@ -406,8 +396,8 @@ mod tests {
             batch.id.size_bytes = size_bytes;
             let is_reserved = pool.reserve_verification(now, &batch.id);
             if is_reserved {
-                let id = pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now).batch.id;
-                pool.start_verification(now, &id);
+                pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now).state =
+                    SignatureState::Verifying { started_at: now };
             }
             is_reserved
         };

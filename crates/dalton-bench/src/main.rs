@@ -31,7 +31,7 @@ struct Arguments {
 
 #[derive(Args)]
 struct ScenarioArguments {
-    /// A TOML file; see docs/testing.md.
+    /// A TOML file; see docs/scenarios.md.
     scenario: PathBuf,
     /// Replace the scenario's seed.
     #[arg(long)]

@@ -193,7 +193,7 @@ pub fn iter_cutoffs(
 }
 
 /// Returns the announcements, the probe bids and the requests of sealed auctions, in order of send time.
-pub(crate) fn list_auction_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> {
+fn list_auction_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> {
     let mut rng = create_rng(plan.scenario.seed, "auctions");
     let mut requests = sealed_auctions::list_requests(plan, origin);
     for (index, auction) in plan.auctions.iter().enumerate() {

@@ -47,22 +47,6 @@ fn chaos_with_slow_execution_violates_only_timing_guarantees() {
 }
 
 #[test]
-fn cpu_count_limits_the_simulated_throughput() {
-    let simulate_rate = |cpu_count: usize| {
-        let text = format!(
-            "warm_up_s = 3
-            duration_s = 3
-            validators = {{ cpu_count = {cpu_count}, packet_overhead_us = 250 }}
-            network = {{ mtu_bytes = 1500 }}
-            load = {{ tx_per_s = 16_000, overload_timeout_ms = 0 }}"
-        );
-        simulate_seeds(&Scenario::parse(&text).unwrap(), 0..1)[0].committed_tx_per_s
-    };
-    let (limited_rate, full_rate) = (simulate_rate(1), simulate_rate(4));
-    assert!(limited_rate < 0.8 * full_rate, "{limited_rate} and {full_rate} tx/s");
-}
-
-#[test]
 #[should_panic(expected = "fails unconfirmed_honest_count")]
 fn known_issue_bids_that_exceed_the_links_make_a_close_partial_in_some_seeds() {
     let allowed_checks = ["unconfirmed_honest_count", "timely_inclusion"];

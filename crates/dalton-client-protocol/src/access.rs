@@ -17,7 +17,7 @@ pub enum Clearance {
     /// A key that may read for this account.
     Account(PublicKey),
     Auditor,
-    /// The key of a validator, or of a registered archive or gateway.
+    /// The key of a validator or of a registered archive.
     Node,
 }
 
@@ -86,7 +86,6 @@ impl Query {
             | Self::BlockAt { .. }
             | Self::Auction { .. }
             | Self::HeldTransaction { .. }
-            | Self::WitnessedAuction(_)
             | Self::AuctionOutcome { bidder: None, .. } => Requirement::Public,
             // A sender needs `Pending` and `Expired` without a key.
             Self::Transaction(_) | Self::BlockContent { first_index: None, .. } => {
@@ -198,7 +197,6 @@ impl View {
             | Reply::Data(_)
             | Reply::AccountStatement(_)
             | Reply::BookedBalance(_)
-            | Reply::Witnessed(_)
             | Reply::ReplicationStatus(_)
             | Reply::Clearance(_) => true,
         })

@@ -1,7 +1,7 @@
 //! The first frame in each direction.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{ChainId, GatewayIndex, ValidatorIndex};
+use dalton_types::{ChainId, ValidatorIndex};
 
 pub const PROTOCOL_VERSION: u16 = 1;
 const MAGIC: [u8; 8] = *b"daltoncl";
@@ -24,21 +24,15 @@ pub enum HandshakeError {
     UnsupportedVersion(u16),
     #[error("the peer's chain id is {found}, expected {expected}: the genesis files differ")]
     WrongChain { found: ChainId, expected: ChainId },
-    #[error("the peer names {}, expected {}: check the endpoints file", describe_node(*.found), describe_expected_node(*.expected))]
+    #[error("the peer names {}, expected {expected}: check the endpoints file", describe_node(*.found))]
     WrongValidator { found: ValidatorIndex, expected: ValidatorIndex },
 }
 
-/// Returns the kind of node and its number, for a message.
-pub fn describe_node(index: ValidatorIndex) -> String {
-    match GatewayIndex::from_node_index(index) {
-        Some(gateway) => format!("gateway {gateway}"),
-        None if index == crate::ARCHIVE_INDEX => "an archive node and no validator".to_owned(),
-        None => format!("validator {index}"),
+fn describe_node(index: ValidatorIndex) -> String {
+    match index == crate::ARCHIVE_INDEX {
+        true => "an archive node and no validator".to_owned(),
+        false => format!("validator {index}"),
     }
-}
-
-fn describe_expected_node(index: ValidatorIndex) -> String {
-    GatewayIndex::from_node_index(index).map_or(index.to_string(), |_| describe_node(index))
 }
 
 impl Hello {

@@ -116,9 +116,6 @@ pub enum Query {
     /// Answered by an archive with [`Reply::BookedBalance`], without proof. That is for `time_ms`,
     /// or for a time nearer to a snapshot if summing the entries between them would take too long.
     BookedBalance { account: PublicKey, time_ms: dalton_types::Timestamp },
-    /// Answered by a gateway with [`Reply::Witnessed`] for [`StateQuery::SealedAuction`], at any
-    /// height. It proves the sealing key, which never changes.
-    WitnessedAuction(AuctionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -172,7 +169,6 @@ pub enum Reply {
     ReplicationStatus(dalton_types::ReplicationStatus),
     Clearance(super::Clearance),
     BookedBalance(dalton_types::BookedBalance),
-    Witnessed(Arc<WitnessedStatement>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -249,22 +245,6 @@ pub struct SignedStatement {
     /// The latest configuration that the signer knows. It is not signed: it only tells a client
     /// to fetch proofs before it counts stake.
     pub configuration_number: u64,
-}
-
-/// A statement with the signatures that a client needs: of more than `f` stake, or of one gateway.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct WitnessedStatement {
-    pub statement: Statement,
-    pub signatures: Vec<(dalton_types::ValidatorIndex, Signature)>,
-    /// The configuration that has the signers' keys.
-    pub configuration_number: u64,
-}
-
-impl WitnessedStatement {
-    /// Returns the signer, if that is a gateway.
-    pub fn find_gateway(&self) -> Option<dalton_types::GatewayIndex> {
-        dalton_types::GatewayIndex::from_node_index(self.signatures.first()?.0)
-    }
 }
 
 impl SignedStatement {

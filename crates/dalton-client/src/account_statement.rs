@@ -74,11 +74,7 @@ impl Client {
         }
         let query = StateQuery::BookedBalance(account);
         let signed = self.retry_lookup(|| async {
-            match validators
-                .look_up_state(|height| Query::State { query, height })
-                .await?
-                .map(|it| it.statement)
-            {
+            match validators.look_up_state(|height| Query::State { query, height }).await? {
                 Ok(Statement::State { answer: StateAnswer::BookedBalance(known), .. }) => {
                     known.map(Ok)
                 }

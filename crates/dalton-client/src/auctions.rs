@@ -43,19 +43,17 @@ pub fn seal_bids(
     Ok(bids.iter().map(seal_bid).collect())
 }
 
-/// Part of a list in the ledger state.
+/// Part of a list in the ledger state, signed by more than `f` stake.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Page<T> {
     pub height: Height,
     /// Fewer than [`crate::protocol::PAGE_LENGTH`] end the list.
     pub items: Vec<T>,
-    /// See [`StateAtHeight::gateway`].
-    pub gateway: Option<dalton_types::GatewayIndex>,
 }
 
 impl<T> Page<T> {
     pub(crate) fn into_state(mut self) -> StateAtHeight<T> {
-        StateAtHeight { height: self.height, value: self.items.pop(), gateway: self.gateway }
+        StateAtHeight { height: self.height, value: self.items.pop() }
     }
 }
 
@@ -120,9 +118,8 @@ impl Client {
             let look_up_answer = async |query| match validators
                 .look_up_signed_statement(Query::State { query, height })
                 .await?
-                .map(|witnessed| (witnessed.find_gateway(), witnessed.statement))
             {
-                Ok((gateway, Statement::State { answer, .. })) => Some(Ok((answer, gateway))),
+                Ok(Statement::State { answer, .. }) => Some(Ok(answer)),
                 result => result.err().map(Err),
             };
             match tokio::join!(
@@ -131,9 +128,9 @@ impl Client {
             ) {
                 (_, Some(Err(error))) => Some(Err(error)),
                 (
-                    Some(Ok((StateAnswer::SealedAuctions(items), gateway))),
-                    Some(Ok((StateAnswer::OpenBids(bids), _))),
-                ) => Some(Ok((Page { height, items, gateway }.into_state(), bids))),
+                    Some(Ok(StateAnswer::SealedAuctions(items))),
+                    Some(Ok(StateAnswer::OpenBids(bids))),
+                ) => Some(Ok((Page { height, items }.into_state(), bids))),
                 _ => None,
             }
         })
@@ -217,13 +214,12 @@ impl Client {
     ) -> Result<Page<T>, LookupError> {
         self.retry_state_lookup(|| async {
             let create_query = |height| Query::State { query, height };
-            let (gateway, statement) =
-                match self.get_validators().look_up_state(create_query).await? {
-                    Ok(witnessed) => (witnessed.find_gateway(), witnessed.statement),
-                    Err(error) => return Some(Err(error)),
-                };
+            let statement = match self.get_validators().look_up_state(create_query).await? {
+                Ok(statement) => statement,
+                Err(error) => return Some(Err(error)),
+            };
             let Statement::State { height, answer, .. } = statement else { return None };
-            Some(Ok(Page { height, items: unwrap_answer(answer)?, gateway }))
+            Some(Ok(Page { height, items: unwrap_answer(answer)? }))
         })
         .await
     }

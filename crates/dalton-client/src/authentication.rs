@@ -64,7 +64,7 @@ impl Authenticator {
     fn accepts_key(&self, endpoint: &Endpoint, key: PublicKey) -> bool {
         if !endpoint.is_archive() {
             let context = self.configurations.get_latest();
-            return context.find_node_key(endpoint.validator) == Some(key);
+            return context.validators.get_public_key(endpoint.validator) == Some(key);
         }
         if let (_, Some(expected_key)) = endpoint.split_node_key() {
             return key == expected_key;
@@ -87,7 +87,7 @@ impl Authenticator {
     pub fn get_http_token(&self, endpoint: &Endpoint) -> Option<ReadToken> {
         let (reader, now_ms) = (self.reader.get()?, read_system_time_ms());
         let (context, index) = (self.configurations.get_latest(), endpoint.validator);
-        let node_key = context.find_node_key(index).or(endpoint.split_node_key().1);
+        let node_key = context.validators.get_public_key(index).or(endpoint.split_node_key().1);
         // A validator that is not known yet refuses the token, and the client then fetches proofs.
         let node_key = node_key.or((!endpoint.is_archive()).then_some(PublicKey::ZERO))?;
         let mut ports = lock_mutex(&self.http_ports);

@@ -170,7 +170,7 @@ impl Client {
         let permit = permit.expect("the semaphore is never closed");
         let (sender, receiver) = oneshot::channel();
         let callback = Box::new(|result| drop(sender.send(result)));
-        let waiter = Waiter { deadline, key, permit, callback, on_acceptance: None };
+        let waiter = Waiter { deadline, key, permit, callback };
         self.0.tracker.start_submission(transaction, options.fanout, waiter);
         receiver.await.unwrap_or(Err(Undetermined { id, cause: UndeterminedCause::ClientDropped }))
     }
@@ -185,23 +185,10 @@ impl Client {
         options: SubmitOptions,
         on_result: impl FnOnce(SubmitResult) + Send + 'static,
     ) -> Result<(), InFlightLimitReached> {
-        self.try_submit_acknowledged(transaction, options, None, on_result)
-    }
-
-    /// As [`Self::try_submit`]. It calls `on_acceptance` if a node reports that it holds the
-    /// transaction before there is a result. That callback must not call the client.
-    pub fn try_submit_acknowledged(
-        &self,
-        transaction: Transaction,
-        options: SubmitOptions,
-        on_acceptance: Option<Box<dyn FnOnce() + Send>>,
-        on_result: impl FnOnce(SubmitResult) + Send + 'static,
-    ) -> Result<(), InFlightLimitReached> {
         let permits = self.0.in_flight_permits.clone();
         let permit = permits.try_acquire_owned().map_err(|_| InFlightLimitReached)?;
         let deadline = options.deadline.map(Instant::from_std);
-        let waiter =
-            Waiter { deadline, key: None, permit, callback: Box::new(on_result), on_acceptance };
+        let waiter = Waiter { deadline, key: None, permit, callback: Box::new(on_result) };
         self.0.tracker.start_submission(transaction, options.fanout, waiter);
         Ok(())
     }
@@ -306,7 +293,7 @@ impl Client {
         query: Query,
         unwrap_reply: fn(Reply) -> Option<T>,
     ) -> Result<T, LookupError> {
-        let link = self.0.validators.iter_links().find(|link| link.node_index == validator);
+        let link = self.0.validators.iter_links().find(|link| link.validator == validator);
         let link = link.ok_or(LookupError::NoEndpoint(validator))?;
         let endpoint = self.0.validators.find_endpoint(link);
         let address = endpoint.map_err(|_| LookupError::NoEndpoint(validator))?.redact_address();
@@ -366,12 +353,9 @@ impl Client {
         public_key: PublicKey,
     ) -> Result<StateAtHeight<Account>, LookupError> {
         let create_query = |height| Query::Account { public_key, height };
-        let witnessed =
-            self.retry_state_lookup(|| self.0.validators.look_up_state(create_query)).await?;
-        let gateway = witnessed.find_gateway();
-        match witnessed.statement {
+        match self.retry_state_lookup(|| self.0.validators.look_up_state(create_query)).await? {
             Statement::Account { height, account: value, .. } => {
-                Ok(StateAtHeight { height, value, gateway })
+                Ok(StateAtHeight { height, value })
             }
             _ => unreachable!("the tally accepts only a statement that answers the query"),
         }
@@ -383,12 +367,9 @@ impl Client {
         auction_id: AuctionId,
     ) -> Result<StateAtHeight<AuctionSummary>, LookupError> {
         let create_query = |height| Query::Auction { auction_id, height };
-        let witnessed =
-            self.retry_state_lookup(|| self.0.validators.look_up_state(create_query)).await?;
-        let gateway = witnessed.find_gateway();
-        match witnessed.statement {
+        match self.retry_state_lookup(|| self.0.validators.look_up_state(create_query)).await? {
             Statement::Auction { height, auction: value, .. } => {
-                Ok(StateAtHeight { height, value, gateway })
+                Ok(StateAtHeight { height, value })
             }
             _ => unreachable!("the tally accepts only a statement that answers the query"),
         }

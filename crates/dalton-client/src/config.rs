@@ -19,9 +19,6 @@ pub struct ClientConfig {
     /// that were added later need none.
     ///
     /// If any address is a URL, the client connects only to the listed validators and archives.
-    ///
-    /// Gateways replace the validators. State is then the claim of one gateway: see
-    /// [`crate::StateAtHeight::gateway`].
     pub endpoints: Vec<Endpoint>,
     /// If not empty, lookups of history ask only these archive nodes, by address or URL, and need
     /// no `endpoints`. They fail for blocks that are not archived yet.
@@ -63,9 +60,7 @@ pub enum ConfigError {
     InvalidAddress(#[from] InvalidAddress),
     #[error("an endpoint names validator {0}; an index must be less than {MAX_VALIDATOR_COUNT}")]
     UnknownValidator(ValidatorIndex),
-    #[error("the endpoints list both validators and gateways; a client uses one kind")]
-    MixedEndpoints,
-    #[error("{} has more than one endpoint", crate::protocol::describe_node(*.0))]
+    #[error("validator {0} has more than one endpoint")]
     DuplicateValidator(ValidatorIndex),
     #[error("the endpoints hold stake {found}, but a client needs at least {required}")]
     InsufficientStake { found: Stake, required: Stake },
@@ -109,10 +104,6 @@ impl ClientConfig {
         self.endpoints.iter().any(Endpoint::is_url)
     }
 
-    pub(crate) fn has_gateway(&self) -> bool {
-        self.endpoints.iter().any(Endpoint::is_gateway)
-    }
-
     pub(crate) fn iter_validator_indexes(&self) -> impl Iterator<Item = ValidatorIndex> + Clone {
         self.endpoints.iter().filter(|it| !it.is_archive()).map(|endpoint| endpoint.validator)
     }
@@ -121,11 +112,7 @@ impl ClientConfig {
         let mut listed = Vec::new();
         self.endpoints.iter().filter(|it| it.is_url()).try_for_each(Endpoint::check_address)?;
         for validator in self.iter_validator_indexes() {
-            let is_gateway = dalton_types::GatewayIndex::from_node_index(validator).is_some();
-            if is_gateway != self.has_gateway() {
-                return Err(ConfigError::MixedEndpoints);
-            }
-            if !is_gateway && validator.to_usize() >= MAX_VALIDATOR_COUNT {
+            if validator.to_usize() >= MAX_VALIDATOR_COUNT {
                 return Err(ConfigError::UnknownValidator(validator));
             }
             if listed.contains(&validator) {
@@ -133,7 +120,7 @@ impl ClientConfig {
             }
             listed.push(validator);
         }
-        // The stake of a validator that was added after genesis is not known yet. A gateway needs none.
+        // The stake of a validator that was added after genesis is not known yet.
         let has_later_validator =
             listed.iter().any(|&index| context.validators.get_entry(index).is_none());
         let found = context.validators.sum_stake(listed);

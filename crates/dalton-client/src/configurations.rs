@@ -120,7 +120,6 @@ impl SharedConfigurations {
                     None => return true,
                 },
                 Reply::Status(status) => return is_known_number(status.configuration_number),
-                Reply::Witnessed(signed) => return is_known_number(signed.configuration_number),
                 Reply::Signed(signed) => return is_known_number(signed.configuration_number),
                 _ => return true,
             },

@@ -146,10 +146,6 @@ impl Transport {
         connector.set_nodelay(true);
         let socket = connector.call(uri).await.map_err(|error| describe_error_chain(&error))?;
         self.resolver.record_connection(host, socket.inner().peer_addr()?.ip());
-        // Keeps a backlog in the link's queue, where bids overtake it.
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(socket.inner())
-            .set_tcp_notsent_lowat(crate::request_queue::SEGMENT_BYTES as u32)?;
         Ok(socket.into_inner())
     }
 }

@@ -91,7 +91,7 @@ async fn run_connection(
     cause: &mut DisconnectCause,
     next_stale_check_at: &mut Instant,
 ) -> Result<Infallible, ConnectionError> {
-    let hello = Hello::new(tracker.validators.genesis_context.chain_id, link.node_index);
+    let hello = Hello::new(tracker.validators.genesis_context.chain_id, link.validator);
     let (endpoint, started_at) = (tracker.validators.find_endpoint(link)?, Instant::now());
     let connect = Connection::send_hello(&hello, &endpoint, &link.transport);
     let mut connection = run_unless_moved(tracker, &endpoint, connect).await?;
@@ -157,10 +157,9 @@ async fn write_requests(
     writer: &mut Writer,
     monitor: &ConnectionMonitor,
 ) -> Result<Infallible, ConnectionError> {
-    // An HTTP write starts requests of its own, and does not wait for them.
-    let max_segment_count = if matches!(writer, Writer::Http(_)) { usize::MAX } else { 1 };
+    let mut frames = Vec::new();
     loop {
-        let frames = link.take_frames(max_segment_count);
+        link.take_frames(&mut frames);
         if !frames.is_empty() {
             monitor.record_write();
         }
@@ -207,7 +206,10 @@ async fn read_responses(
                 handle_probe_reply(tracker, link, reply);
             }
             Response::Reply { request_id, reply } => link.handle_reply(request_id, reply),
-            Response::Accepted { request_id } => tracker.handle_acceptance(validator, request_id),
+            Response::Accepted { .. } => {
+                tracker
+                    .update_submitter(|submitter, now| submitter.handle_acceptance(now, validator));
+            }
             Response::Closing { reason } => return Err(ConnectionError::from_closing(&reason)),
         }
     }

@@ -2,17 +2,18 @@
 
 use std::fmt;
 
-use dalton_types::{GatewayIndex, PublicKey, ValidatorIndex};
+use dalton_types::{PublicKey, ValidatorIndex};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{ARCHIVE_INDEX, describe_node};
+use crate::protocol::ARCHIVE_INDEX;
 
 /// The address at which a node serves clients. `Debug` and `Display` omit its credential.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "EndpointEntry", into = "EndpointEntry")]
+#[serde(deny_unknown_fields)]
 pub struct Endpoint {
-    /// [`ARCHIVE_INDEX`] for an archive, and [`GatewayIndex::to_node_index`] for a gateway.
+    /// [`ARCHIVE_INDEX`] for an archive, which is `null` in a file.
+    #[serde(with = "nullable_index")]
     pub validator: ValidatorIndex,
     /// `HOST:PORT` of the binary port, or the `http://` or `https://` URL of the HTTP port.
     /// An archive's can end in `#` and its public key, without which a URL gets no read token.
@@ -29,14 +30,6 @@ pub struct InvalidAddress(pub String);
 impl Endpoint {
     pub fn from_archive_address(address: String) -> Self {
         Self { validator: ARCHIVE_INDEX, address }
-    }
-
-    pub fn from_gateway_address(gateway: GatewayIndex, address: String) -> Self {
-        Self { validator: gateway.to_node_index(), address }
-    }
-
-    pub fn is_gateway(&self) -> bool {
-        GatewayIndex::from_node_index(self.validator).is_some()
     }
 
     pub fn is_archive(&self) -> bool {
@@ -95,9 +88,7 @@ impl fmt::Display for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self.is_archive() {
             true => write!(formatter, "archive at {}", self.redact_address()),
-            false => {
-                write!(formatter, "{} at {}", describe_node(self.validator), self.redact_address())
-            }
+            false => write!(formatter, "validator {} at {}", self.validator, self.redact_address()),
         }
     }
 }
@@ -108,45 +99,16 @@ impl fmt::Debug for Endpoint {
     }
 }
 
-/// An endpoint in a file.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct EndpointEntry {
-    /// `null` for an archive.
-    #[serde(default, deserialize_with = "read_present", skip_serializing_if = "Option::is_none")]
-    validator: Option<Option<ValidatorIndex>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    gateway: Option<GatewayIndex>,
-    address: String,
-}
+mod nullable_index {
+    use serde::{Deserializer, Serializer};
 
-fn read_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
-    input: D,
-) -> Result<Option<T>, D::Error> {
-    T::deserialize(input).map(Some)
-}
+    use super::*;
 
-impl From<Endpoint> for EndpointEntry {
-    fn from(Endpoint { validator: index, address }: Endpoint) -> Self {
-        let gateway = GatewayIndex::from_node_index(index);
-        let validator = gateway.is_none().then(|| (index != ARCHIVE_INDEX).then_some(index));
-        Self { validator, gateway, address }
+    pub fn serialize<S: Serializer>(index: &ValidatorIndex, output: S) -> Result<S::Ok, S::Error> {
+        (*index != ARCHIVE_INDEX).then_some(index).serialize(output)
     }
-}
 
-impl TryFrom<EndpointEntry> for Endpoint {
-    type Error = String;
-
-    fn try_from(
-        EndpointEntry { validator, gateway, address }: EndpointEntry,
-    ) -> Result<Self, String> {
-        match (validator, gateway) {
-            (Some(index), None) => Ok(Self { validator: index.unwrap_or(ARCHIVE_INDEX), address }),
-            (None | Some(None), Some(gateway)) => {
-                gateway.check_range().map_err(|error| error.to_string())?;
-                Ok(Self::from_gateway_address(gateway, address))
-            }
-            _ => Err("an endpoint needs either the field `validator` or `gateway`".to_owned()),
-        }
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<ValidatorIndex, D::Error> {
+        Ok(Option::deserialize(input)?.unwrap_or(ARCHIVE_INDEX))
     }
 }

@@ -134,8 +134,6 @@ impl Validators {
                 hedge_delay =
                     hedge_delay.max(selector.get_response_timeout(index)).min(HEDGE_DELAY);
                 let is_complete = match reads_memory(query) {
-                    // The first reply decides, so a spare would let a demoted gateway answer.
-                    _ if self.uses_gateways => true,
                     // It has one validator to spare, so that one that has frozen costs nothing.
                     true => self.has_witness_stake(reliable),
                     false => std::mem::take(&mut is_one_enough) || self.has_witness_stake(group),

@@ -71,7 +71,7 @@ impl Client {
         id: AuctionId,
     ) -> Result<EventCertificate, LookupError> {
         let open_height = loop {
-            let StateAtHeight { height, value, .. } = self.get_sealed_auction(id).await?;
+            let StateAtHeight { height, value } = self.get_sealed_auction(id).await?;
             let Some(auction) = value.filter(|auction| !auction.is_finished()) else {
                 return self.get_auction_result(id).await;
             };

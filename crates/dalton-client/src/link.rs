@@ -3,14 +3,13 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use dalton_types::{GatewayIndex, MAX_GATEWAY_COUNT, ValidatorIndex, ValidatorSet};
+use dalton_types::{ValidatorIndex, ValidatorSet};
 use foldhash::HashMap;
 use tokio::sync::{Notify, Semaphore, broadcast, oneshot};
 use tokio::time::Instant;
 
 use crate::connection::{ConnectionError, Transport};
-use crate::protocol::{MAX_PENDING_QUERIES, Query, Reply, Request, RequestId, describe_node};
-use crate::request_queue::RequestQueue;
+use crate::protocol::{MAX_PENDING_QUERIES, Query, Reply, Request, RequestId, append_frame};
 use crate::{ClientConfig, Endpoint};
 
 /// With this much unsent, a link takes no further submission or query.
@@ -25,16 +24,8 @@ pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Returns the index of a node's link. Gateway N takes the link of validator N.
-pub(crate) fn get_link_index(node_index: ValidatorIndex) -> ValidatorIndex {
-    GatewayIndex::from_node_index(node_index)
-        .map_or(node_index, |gateway| ValidatorIndex(gateway.0))
-}
-
 pub(crate) struct Link {
     pub validator: ValidatorIndex,
-    /// The index in the handshake, which differs from `validator` for a gateway.
-    pub node_index: ValidatorIndex,
     configured_address: Option<String>,
     /// The ledger holds no URLs, and a client with URLs may be unable to reach any other port.
     uses_ledger_address: bool,
@@ -57,7 +48,7 @@ pub(crate) struct Probe {
 
 #[derive(Default)]
 struct LinkState {
-    queued_frames: RequestQueue,
+    queued_frames: Vec<u8>,
     queries: HashMap<RequestId, oneshot::Sender<Reply>>,
     /// The submissions and queries so far, without probes.
     request_count: u64,
@@ -80,17 +71,13 @@ impl Link {
         transport: &Transport,
         failures: broadcast::Sender<String>,
     ) -> Self {
-        let is_gateway = config.has_gateway() && validator.0 < MAX_GATEWAY_COUNT;
-        let node_index =
-            if is_gateway { GatewayIndex(validator.0).to_node_index() } else { validator };
-        let endpoint = config.endpoints.iter().find(|endpoint| endpoint.validator == node_index);
+        let endpoint = config.endpoints.iter().find(|endpoint| endpoint.validator == validator);
         let emulated_delay = config.emulated_delays.get(&validator).copied();
         let emulated_delay = emulated_delay.filter(|delay| !delay.is_zero());
         Self {
             validator,
-            node_index,
             configured_address: endpoint.map(|endpoint| endpoint.address.clone()),
-            uses_ledger_address: !config.has_url() && !config.has_gateway(),
+            uses_ledger_address: !config.has_url(),
             failures,
             transport: Transport { emulated_delay, ..transport.clone() },
             measures_round_trip: !config.round_trips.contains_key(&validator),
@@ -103,7 +90,7 @@ impl Link {
     /// Prefers an address on the ledger, unless the validator is known to be at the configured one.
     /// An index beyond `validators` may be that of a later configuration, which it can then prove.
     pub fn find_address<'a>(&'a self, validators: &'a ValidatorSet) -> Option<&'a str> {
-        match validators.get_entry(self.node_index).map(|entry| &entry.addresses) {
+        match validators.get_entry(self.validator).map(|entry| &entry.addresses) {
             Some(Some(addresses))
                 if self.uses_ledger_address
                     && lock_mutex(&self.state).outdated_address.as_ref()
@@ -111,18 +98,18 @@ impl Link {
             {
                 Some(&addresses.client)
             }
-            None if self.node_index.to_usize() < validators.get_count() => None,
+            None if self.validator.to_usize() < validators.get_count() => None,
             _ => self.configured_address.as_deref(),
         }
     }
 
     pub fn find_endpoint(&self, validators: &ValidatorSet) -> Option<Endpoint> {
         let address = self.find_address(validators)?.to_owned();
-        Some(Endpoint { validator: self.node_index, address })
+        Some(Endpoint { validator: self.validator, address })
     }
 
     pub fn get_configured_endpoint(&self) -> Option<Endpoint> {
-        Some(Endpoint { validator: self.node_index, address: self.configured_address.clone()? })
+        Some(Endpoint { validator: self.validator, address: self.configured_address.clone()? })
     }
 
     pub fn set_outdated_address(&self, address: Option<String>) {
@@ -142,12 +129,12 @@ impl Link {
     }
 
     /// Returns `false`, and queues nothing, if the queue is full.
-    pub fn queue_submission(&self, request: &Request, has_priority: bool) -> bool {
+    pub fn queue_submission(&self, request: &Request) -> bool {
         let mut state = lock_mutex(&self.state);
-        let has_space = state.queued_frames.get_size_bytes() < MAX_QUEUED_BYTES;
+        let has_space = state.queued_frames.len() < MAX_QUEUED_BYTES;
         if has_space {
             state.request_count += 1;
-            self.queue_frame(&mut state, request, has_priority);
+            self.queue_frame(&mut state, request);
         }
         has_space
     }
@@ -159,7 +146,7 @@ impl Link {
         } else {
             state.probe = Some(Probe { queued_at: Instant::now(), is_for_submitter });
             let request = Request::Query { request_id: PROBE_REQUEST_ID, query: Query::Status };
-            self.queue_frame(&mut state, &request, false);
+            self.queue_frame(&mut state, &request);
         }
     }
 
@@ -173,37 +160,33 @@ impl Link {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = lock_mutex(&self.state);
-            if state.queued_frames.get_size_bytes() >= MAX_QUEUED_BYTES {
+            if state.queued_frames.len() >= MAX_QUEUED_BYTES {
                 return None;
             }
             state.queries.retain(|_, sender| !sender.is_closed());
             state.request_count += 1;
             let request_id = state.request_count;
             state.queries.insert(request_id, sender);
-            self.queue_frame(&mut state, &Request::Query { request_id, query }, false);
+            self.queue_frame(&mut state, &Request::Query { request_id, query });
         }
         receiver.await.ok()
     }
 
-    fn queue_frame(&self, state: &mut LinkState, request: &Request, has_priority: bool) {
-        if state.queued_frames.get_size_bytes() == 0 {
+    fn queue_frame(&self, state: &mut LinkState, request: &Request) {
+        if state.queued_frames.is_empty() {
             self.demand.notify_one();
         }
-        state.queued_frames.push_request(request, has_priority);
+        append_frame(&mut state.queued_frames, request);
     }
 
     pub fn get_request_count(&self) -> u64 {
         lock_mutex(&self.state).request_count
     }
 
-    /// See [`RequestQueue::take_frames`].
-    pub fn take_frames(&self, max_segment_count: usize) -> Vec<u8> {
-        let queue = &mut lock_mutex(&self.state).queued_frames;
-        let frames = queue.take_frames(max_segment_count);
-        if queue.get_size_bytes() > 0 {
-            self.demand.notify_one();
-        }
-        frames
+    /// Replaces the content of `buffer` with the queued frames.
+    pub fn take_frames(&self, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        std::mem::swap(&mut lock_mutex(&self.state).queued_frames, buffer);
     }
 
     pub fn handle_reply(&self, request_id: RequestId, reply: Reply) {
@@ -217,14 +200,14 @@ impl Link {
     pub fn handle_disconnect(&self, has_moved: bool) {
         let mut state = lock_mutex(&self.state);
         state.move_count += u64::from(has_moved);
-        (state.queued_frames, state.probe) = Default::default();
+        (state.queued_frames, state.probe) = (Vec::new(), None);
         state.frame_grew_at = None;
         state.queries.clear();
     }
 
     pub fn record_failure(&self, failure: impl std::fmt::Display) {
         if self.failures.receiver_count() > 0 {
-            let _ = self.failures.send(format!("{}: {failure}", describe_node(self.node_index)));
+            let _ = self.failures.send(format!("validator {}: {failure}", self.validator));
         }
         lock_mutex(&self.state).last_failure = Some(failure.to_string());
     }

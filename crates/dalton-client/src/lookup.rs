@@ -4,11 +4,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dalton_types::{
-    ChainContext, Digest, GatewayIndex, Height, Signature, TransactionId, ValidatorIndex,
-    ValidatorMask, ValidatorStatus,
+    ChainContext, Digest, Height, TransactionId, ValidatorIndex, ValidatorMask, ValidatorStatus,
 };
 
-use crate::protocol::{Block, Query, Reply, Statement, WitnessedStatement};
+use crate::protocol::{Block, Query, Reply, SignedStatement, Statement};
 use crate::validators::Validators;
 use crate::verifier::{VerifyError, require_condition};
 use crate::{LookupError, TransactionState};
@@ -22,24 +21,23 @@ pub(crate) const UNEXPECTED_REPLY: VerifyError =
     VerifyError::Response("the reply does not fit the query");
 
 /// The signers of each distinct statement in reply to one query.
-pub(crate) struct StatementTally {
+struct StatementTally {
     /// Keys and stakes must come from one configuration.
     context: Arc<ChainContext>,
-    statements: Vec<WitnessedStatement>,
+    statements: Vec<(Statement, ValidatorMask)>,
 }
 
 impl StatementTally {
-    pub fn new(validators: &Validators) -> Self {
+    fn new(validators: &Validators) -> Self {
         Self { context: validators.get_context(), statements: Vec::new() }
     }
 
-    /// Returns the statement once more than `f` stake or a gateway has signed it.
-    pub fn add_statement(
+    /// Returns the statement once more than `f` stake has signed it.
+    fn add_statement(
         &mut self,
-        query: Query,
-        statement: Statement,
-        (node_index, signature): (ValidatorIndex, Signature),
-    ) -> Result<Option<WitnessedStatement>, VerifyError> {
+        (index, query): (ValidatorIndex, Query),
+        SignedStatement { statement, signature, .. }: SignedStatement,
+    ) -> Result<Option<Statement>, VerifyError> {
         let answered_query = match statement {
             Statement::Expired(id) => Query::Transaction(id),
             Statement::Account { public_key, height, .. } => Query::Account { public_key, height },
@@ -47,25 +45,16 @@ impl StatementTally {
             Statement::State { query, height, .. } => Query::State { query, height },
         };
         require_condition(answered_query == query, "the statement answers another query")?;
-        let context = &self.context;
-        let is_authentic = context.find_node_key(node_index).is_some_and(|key| {
-            context.scheme.verify_all(&[context.create_key_check(key, &statement, signature)])
-        });
+        let is_authentic = self.context.verify_message(index, &statement, signature);
         require_condition(is_authentic, "the statement's signature is invalid")?;
-        let known = self.statements.iter().position(|known| known.statement == statement);
-        let mut signatures =
-            known.map_or(Vec::new(), |it| self.statements.swap_remove(it).signatures);
-        signatures.retain(|&(signer, _)| signer != node_index);
-        signatures.push((node_index, signature));
-        let stake = context.validators.sum_stake(signatures.iter().map(|&(signer, _)| signer));
-        let configuration_number = context.configuration_number;
-        let witnessed = WitnessedStatement { statement, signatures, configuration_number };
-        let is_gateway = GatewayIndex::from_node_index(node_index).is_some();
-        if is_gateway || stake >= context.validators.get_witness_stake() {
-            return Ok(Some(witnessed));
-        }
-        self.statements.push(witnessed);
-        Ok(None)
+        let known = self.statements.iter().position(|(known, _)| *known == statement);
+        let (statement, mut signers) = known
+            .map_or((statement, ValidatorMask::EMPTY), |known| self.statements.swap_remove(known));
+        signers |= ValidatorMask::from(index);
+        self.statements.push((statement.clone(), signers));
+        let set = &self.context.validators;
+        let stake = set.sum_stake(signers.iter_indexes());
+        Ok((stake >= set.get_witness_stake()).then_some(statement))
     }
 }
 
@@ -91,8 +80,7 @@ impl Validators {
                 Ok(self.has_witness_stake(pending).then_some(TransactionState::Pending))
             }
             Reply::Signed(signed) => {
-                let signature = (self.get_link(index).node_index, signed.signature);
-                let statement = tally.add_statement(query, signed.statement, signature)?;
+                let statement = tally.add_statement((index, query), *signed)?;
                 Ok(statement.map(|_| TransactionState::Expired))
             }
             _ => Err(UNEXPECTED_REPLY),
@@ -101,10 +89,6 @@ impl Validators {
             possession_proof.map_or(query, |proof| Query::HeldTransaction { id, proof });
         match self.gather_replies(sent_query, verify_reply).await {
             Some(Err(LookupError::NotRetained)) => self.scan_for_transaction(id).await,
-            // A false claim would make the client pay twice.
-            Some(Ok(TransactionState::Expired)) if self.uses_gateways => {
-                self.scan_for_transaction(id).await
-            }
             Some(Ok(TransactionState::Expired)) => {
                 self.scans.save_position(id, id.get_expiry_ms());
                 Some(Ok(TransactionState::Expired))
@@ -138,30 +122,16 @@ impl Validators {
     pub async fn look_up_state(
         self: &Arc<Self>,
         create_query: impl Fn(Height) -> Query,
-    ) -> Attempt<WitnessedStatement> {
+    ) -> Attempt<Statement> {
         // The upper end, because a Byzantine validator can then delay the answer but not make it
         // stale.
         self.look_up_signed_statement(create_query(*self.find_recent_heights().await?.end())).await
     }
 
-    pub async fn look_up_signed_statement(
-        self: &Arc<Self>,
-        query: Query,
-    ) -> Attempt<WitnessedStatement> {
-        let result = self.gather_signatures(query).await?;
-        if let Ok(claim) = &result {
-            self.check_sealing_keys(claim).await?;
-        }
-        Some(result)
-    }
-
-    pub async fn gather_signatures(self: &Arc<Self>, query: Query) -> Attempt<WitnessedStatement> {
+    pub async fn look_up_signed_statement(self: &Arc<Self>, query: Query) -> Attempt<Statement> {
         let mut tally = StatementTally::new(self);
         let verify_reply = |index, reply| match reply {
-            Reply::Signed(signed) => {
-                let signature = (self.get_link(index).node_index, signed.signature);
-                tally.add_statement(query, signed.statement, signature)
-            }
+            Reply::Signed(signed) => tally.add_statement((index, query), *signed),
             _ => Err(UNEXPECTED_REPLY),
         };
         // A height that is no longer retained only means that this attempt was slow.
@@ -186,7 +156,6 @@ impl Validators {
         tolerance: u64,
         get_value: impl Fn(&ValidatorStatus) -> u64,
     ) -> Option<RangeInclusive<u64>> {
-        self.require_recent_block().await?;
         let mut values: Vec<(u64, ValidatorIndex)> = Vec::new();
         let verify_reply = |index: ValidatorIndex, reply| {
             let Reply::Status(status) = reply else { return Err(UNEXPECTED_REPLY) };
@@ -194,7 +163,6 @@ impl Validators {
                 self.get_link(index).record_failure("it is catching up or has no recent commit");
                 return Ok(None);
             }
-            self.check_block_age(status.committed_time_ms)?;
             values.push((get_value(&status), index));
             values.sort_unstable();
             let find_range_from = |start: usize| {

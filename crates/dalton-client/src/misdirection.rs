@@ -34,7 +34,7 @@ impl Validators {
             } else if let Some(failure) = link.get_permanent_failure() {
                 failed |= link.validator.into();
                 failure
-            } else if validators.get_entry(link.node_index)?.stake == Stake(0) {
+            } else if validators.get_entry(link.validator)?.stake == Stake(0) {
                 standbys |= link.validator.into();
                 Misdirection::Standby.to_string()
             } else {

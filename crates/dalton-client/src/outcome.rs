@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dalton_types::{
-    AuctionId, GatewayIndex, Height, Refusal, TransactionCertificate, TransactionId, ValidatorIndex,
+    AuctionId, Height, Refusal, TransactionCertificate, TransactionId, ValidatorIndex,
 };
 
 use crate::protocol::CommittedTransaction;
@@ -67,14 +67,12 @@ pub enum TransactionState {
     Expired,
 }
 
-/// A part of the ledger state after the block at `height`.
+/// A part of the ledger state after the block at `height`, signed by more than `f` stake.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct StateAtHeight<T> {
     pub height: Height,
     /// `None` if the ledger does not hold it.
     pub value: Option<T>,
-    /// The gateway whose signed claim this is, or `None` if more than `f` stake has signed it.
-    pub gateway: Option<GatewayIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -110,7 +108,7 @@ pub enum LookupError {
     Misdirected { detail: String },
     #[error("validator {0} has no endpoint")]
     NoEndpoint(ValidatorIndex),
-    #[error("{} at {address}: {detail}", crate::protocol::describe_node(*validator))]
+    #[error("validator {validator} at {address}: {detail}")]
     ValidatorFailed { validator: ValidatorIndex, address: String, detail: String },
     #[error("archive at {address}: {detail}")]
     ArchiveFailed { address: String, detail: String },

@@ -34,8 +34,6 @@ pub(crate) struct Waiter {
     pub key: Option<u64>,
     pub permit: OwnedSemaphorePermit,
     pub callback: Box<dyn FnOnce(SubmitResult) + Send>,
-    /// While it is present, every send asks for an acknowledgement.
-    pub on_acceptance: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl Waiter {
@@ -52,15 +50,6 @@ struct Entry {
     waiters: Vec<Waiter>,
     /// The validators that have been unavailable or had a permanent failure during this submission.
     unavailable: ValidatorMask,
-    /// Whether a validator has acknowledged it.
-    is_accepted: bool,
-}
-
-impl Entry {
-    fn report_acceptance(&mut self) {
-        let waiters = self.waiters.iter_mut().filter(|_| self.is_accepted);
-        waiters.filter_map(|waiter| waiter.on_acceptance.take()).for_each(|callback| callback());
-    }
 }
 
 #[derive(Default)]
@@ -156,13 +145,12 @@ impl Tracker {
                 table.hedge_limiter.add_submission(now, request_id, transaction.get_size_bytes());
             }
             table.deadlines.extend(waiter.deadline.map(|deadline| (deadline, request_id)));
-            let (mut waiters, previous) = (vec![waiter], table.entries.remove(&request_id));
-            let is_accepted = previous.as_ref().is_some_and(|entry| entry.is_accepted);
-            waiters.extend(previous.into_iter().flat_map(|entry| entry.waiters));
-            let mut entry =
-                Entry { transaction, waiters, unavailable: ValidatorMask::EMPTY, is_accepted };
-            entry.report_acceptance();
-            table.entries.insert(request_id, entry);
+            let mut waiters = vec![waiter];
+            waiters.extend(table.entries.remove(&request_id).into_iter().flat_map(|it| it.waiters));
+            table.entries.insert(
+                request_id,
+                Entry { transaction, waiters, unavailable: ValidatorMask::EMPTY },
+            );
         });
         self.submission_started.notify_waiters();
         self.validators.start_survey();
@@ -179,16 +167,6 @@ impl Tracker {
                 table.hedge_limiter.handle_proof(now, request_id, validator);
                 submitter.handle_proof(now, validator, request_id);
                 table.finish_entry(request_id, Ok(Outcome::Committed(certificate)));
-            }
-        });
-    }
-
-    pub fn handle_acceptance(&self, validator: ValidatorIndex, request_id: RequestId) {
-        self.update_table(|table, submitter, now| {
-            submitter.handle_acceptance(now, validator);
-            if let Some(entry) = table.entries.get_mut(&request_id) {
-                entry.is_accepted = true;
-                entry.report_acceptance();
             }
         });
     }
@@ -378,14 +356,11 @@ impl Table {
                         continue;
                     }
                     let transaction = encode(&entry.transaction).into();
-                    let awaits_acceptance =
-                        entry.waiters.iter().any(|it| it.on_acceptance.is_some());
-                    let request = match is_acknowledged || awaits_acceptance {
+                    let request = match is_acknowledged {
                         true => Request::SubmitAcknowledged { request_id, transaction },
                         false => Request::Submit { request_id, transaction },
                     };
-                    let has_priority = entry.transaction.get_body().operation.has_priority();
-                    if !validators.get_link(validator).queue_submission(&request, has_priority) {
+                    if !validators.get_link(validator).queue_submission(&request) {
                         self.hedge_limiter.handle_refusal(request_id, validator);
                         submitter.handle_refusal(now, validator, request_id, Refusal::Unavailable);
                     }

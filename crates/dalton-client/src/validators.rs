@@ -4,8 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock};
 use std::time::Duration;
 
 use dalton_types::{
-    ChainContext, MAX_VALIDATOR_COUNT, MonotonicTime, Stake, ValidatorIndex, ValidatorMask,
-    ValidatorSet,
+    ChainContext, MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex, ValidatorMask, ValidatorSet,
 };
 use tokio::sync::broadcast;
 use tokio::task::JoinSet;
@@ -14,8 +13,7 @@ use tokio::time::Instant;
 use crate::archives::Archives;
 use crate::authentication::Authenticator;
 use crate::connection::{Connection, ConnectionError, Transport};
-use crate::gateways::WitnessedAuctions;
-use crate::link::{Link, get_link_index, lock_mutex};
+use crate::link::{Link, lock_mutex};
 use crate::protocol::Response;
 use crate::protocol::submitter::{self, Members, Submitter, SubmitterConfig};
 use crate::scan::Scans;
@@ -47,9 +45,6 @@ pub(crate) struct Validators {
     pub scans: Scans,
     pub failures: broadcast::Sender<String>,
     pub requires_unanimous_denial: bool,
-    /// Whether the links lead to gateways, of which any one decides an answer without a certificate.
-    pub uses_gateways: bool,
-    pub witnessed_auctions: WitnessedAuctions,
     /// For connections that belong to no link.
     pub transport: Transport,
     /// How long a lookup waits for an arriving reply before it asks another node.
@@ -58,18 +53,9 @@ pub(crate) struct Validators {
     pub bulk_source: Mutex<Option<ValidatorIndex>>,
 }
 
-fn list_members(
-    links: &[Link],
-    preference: &[ValidatorIndex],
-    set: &ValidatorSet,
-    uses_gateways: bool,
-) -> Members {
+fn list_members(links: &[Link], preference: &[ValidatorIndex], set: &ValidatorSet) -> Members {
     let active =
         preference.iter().filter(|index| links[index.to_usize()].find_address(set).is_some());
-    if uses_gateways {
-        let stakes = active.map(|&index| (index, Stake(1))).collect();
-        return Members { stakes, witness_stake: Stake(1), quorum_stake: Stake(1) };
-    }
     Members {
         stakes: active.map(|&index| (index, set.get_stake(index))).collect(),
         witness_stake: set.get_witness_stake(),
@@ -94,13 +80,13 @@ impl Validators {
         let failures = broadcast::Sender::new(MAX_UNREAD_FAILURES);
         let create_link = |index| Link::new(index, config, &transport, failures.clone());
         let links: Vec<_> = all.iter_indexes().map(create_link).collect();
-        let configured = config.iter_validator_indexes().map(get_link_index);
+        let configured = config.iter_validator_indexes();
         let others = all - configured.clone().collect();
         let preference: Vec<_> = configured.chain(others.iter_indexes()).collect();
         let ClientConfig { initial_resend_timeout, overload_timeout, .. } = *config;
         let mut submitter = Submitter::new(
             SubmitterConfig { initial_resend_timeout, overload_timeout },
-            list_members(&links, &preference, &context.validators, config.has_gateway()),
+            list_members(&links, &preference, &context.validators),
             rand::random(),
         );
         for (&validator, &round_trip) in config.round_trips.iter().filter(|it| all.contains(*it.0))
@@ -120,8 +106,6 @@ impl Validators {
             archives: Archives::new(config),
             scans: Scans::default(),
             failures,
-            uses_gateways: config.has_gateway(),
-            witnessed_auctions: WitnessedAuctions::default(),
             requires_unanimous_denial: config.requires_unanimous_denial,
             transport: Transport { shared_pool: Some(OnceLock::new()), ..transport },
             transfer_timeout: config.lookup_timeout / 2,
@@ -149,12 +133,7 @@ impl Validators {
     /// Passes the latest configuration to the submitter, and returns the validators with an address.
     pub fn update_members(&self) -> ValidatorMask {
         let (mut submitter, _) = self.lock_submitter();
-        let members = list_members(
-            &self.links,
-            &self.preference,
-            &self.get_context().validators,
-            self.uses_gateways,
-        );
+        let members = list_members(&self.links, &self.preference, &self.get_context().validators);
         let active = members.stakes.iter().map(|member| member.0).collect();
         submitter.selector.set_members(members);
         active
@@ -170,11 +149,11 @@ impl Validators {
         tracing::debug!(%validator, %failure, "validator demoted");
         self.get_link(validator).record_failure(failure);
         let (mut submitter, now) = self.lock_submitter();
-        submitter.selector.demote_validator(now, get_link_index(validator));
+        submitter.selector.demote_validator(now, validator);
     }
 
     pub fn get_link(&self, validator: ValidatorIndex) -> &Link {
-        &self.links[get_link_index(validator).to_usize()]
+        &self.links[validator.to_usize()]
     }
 
     /// Yields every link, the configured ones first and in their order.
@@ -223,26 +202,22 @@ impl Validators {
         Ok(())
     }
 
-    /// Returns whether `set` holds more than `f` stake, and so an honest validator, or a gateway.
+    /// Returns whether `set` holds more than `f` stake, and so an honest validator.
     pub fn has_witness_stake(&self, set: ValidatorMask) -> bool {
-        if self.uses_gateways {
-            return !set.is_empty();
-        }
         let validators = &self.get_context().validators;
         validators.sum_stake(set.iter_indexes()) >= validators.get_witness_stake()
     }
 
     pub fn has_quorum_stake(&self, set: ValidatorMask) -> bool {
         let validators = &self.get_context().validators;
-        !self.uses_gateways
-            && validators.sum_stake(set.iter_indexes()) >= validators.get_quorum_stake()
+        validators.sum_stake(set.iter_indexes()) >= validators.get_quorum_stake()
     }
 
     /// Returns the first validator's failure, if every validator has a permanent one.
     pub fn find_permanent_failure(&self) -> Option<LookupError> {
         let mut failures = self.iter_links().filter_map(|link| {
             let (validator, address) =
-                (link.node_index, self.find_endpoint(link).ok()?.redact_address());
+                (link.validator, self.find_endpoint(link).ok()?.redact_address());
             let create_error = |detail| LookupError::ValidatorFailed { validator, address, detail };
             Some(link.get_permanent_failure().map(create_error))
         });

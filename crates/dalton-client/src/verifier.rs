@@ -20,8 +20,6 @@ pub(crate) enum VerifyError {
     Certificate(#[from] CertificateError),
     #[error("invalid block: {0}")]
     Content(#[from] ContentError),
-    #[error("it is stale: by the local clock, its last block is {0} ms old")]
-    Stale(u64),
     #[error("invalid response: {0}")]
     Response(&'static str),
 }
@@ -43,10 +41,6 @@ impl Verifier {
 
     pub fn get_highest_height(&self) -> Height {
         lock_mutex(&self.headers).last_key_value().map_or(Height(0), |(height, _)| *height)
-    }
-
-    pub fn get_latest_time_ms(&self) -> Option<dalton_types::Timestamp> {
-        Some(lock_mutex(&self.headers).last_key_value()?.1.header.time_ms)
     }
 
     /// Returns the header with a verified proof. For a known header that is the cached proof: the

@@ -2,11 +2,6 @@
 //!
 //! `fuzz/` runs a [`Target`] under libFuzzer, and `cargo test` runs each on mutations of its seeds.
 //! A target panics on a finding.
-//!
-//! Every target fails on a panic, an arithmetic overflow, or a peak heap above its own constant
-//! plus 128 times the input's size. To add one, write its body and seeds, and list it in `TARGETS`
-//! and in `tests/mutations.rs`. Keep each finding as a test in the crate that had the bug, or in
-//! `tests/findings.rs` if it needs live validators.
 
 mod archive;
 mod auctions;
@@ -91,9 +86,6 @@ impl Target {
 
     /// Panics if `input` causes a panic, a wrong result or an excessive allocation.
     pub fn run_input(&self, input: &[u8]) {
-        // Without AVX-512, a process's first signature check allocates a key cache of a fixed size.
-        static WARM_UP: std::sync::Once = std::sync::Once::new();
-        WARM_UP.call_once(|| (self.create_seeds)().iter().for_each(|it| (self.check_input)(it)));
         let peak_bytes = allocation_counter::measure(|| (self.check_input)(input)).bytes_max;
         let input_bytes = input.len() as u64;
         let limit_bytes = self.base_heap_mib * MIB + input_bytes * MAX_HEAP_BYTES_PER_INPUT_BYTE;

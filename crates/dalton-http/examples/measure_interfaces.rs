@@ -1,5 +1,5 @@
 //! Times the same requests over the binary protocol and HTTP, alternately, from the first byte
-//! sent to the last byte received.
+//! sent to the last byte received. See `docs/http.md`.
 //!
 //! Arguments: the directory of a running testnet, and the HTTP address of its validator 0.
 

@@ -14,11 +14,6 @@ function showConnection(text, colorClass) {
   Object.assign(getElement("connection"), { textContent: text, className: `badge ${colorClass}` });
 }
 
-function describeNode({ validator, gateway }) {
-  if (gateway !== undefined) return `gateway ${gateway}; balances are its claims`;
-  return validator === ARCHIVE_INDEX ? "archive" : describeValidator(validator).name;
-}
-
 async function refreshStatus() {
   const timer = setTimeout(() => showConnection("Node not answering", "warning"), STALE_STATUS_MS);
   const [status] = await Promise.all([fetchJson("status"), refreshValidators().then(confirmClocks, showValidatorError)])
@@ -35,9 +30,9 @@ async function refreshStatus() {
     "Height": formatCount(status.committed_height),
     "Cluster time (UTC)": formatTimeOfDay(status.cluster_time_ms),
     "Transactions per second": formatCount(status.is_current ? Math.round(getTransactionRate()) : 0),
-    "Connected stake": totalStake && status.gateway === undefined ? `${Math.floor((100 * Number(status.connected_stake)) / totalStake)}%` : "–",
+    "Connected stake": totalStake ? `${Math.floor((100 * Number(status.connected_stake)) / totalStake)}%` : "–",
     "Leader": status.leader === null ? "–" : describeValidator(status.leader).name,
-    "This node": describeNode(status),
+    "This node": status.validator === ARCHIVE_INDEX ? "archive" : describeValidator(status.validator).name,
   }));
 }
 

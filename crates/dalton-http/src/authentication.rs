@@ -1,6 +1,6 @@
 //! Verifies a request's read token. The host decides what its reader may see.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Extension;
@@ -9,14 +9,10 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use dalton_admission::Penalty;
 use dalton_client::read_system_time_ms;
-use dalton_client_protocol::{Login, NODE_KEY_HEADER, NODE_TIME_HEADER, ReadToken, TOKEN_HEADER};
-use dalton_types::Digest;
+use dalton_client_protocol::{NODE_KEY_HEADER, NODE_TIME_HEADER, ReadToken, TOKEN_HEADER};
 
 use crate::Gateway;
 use crate::error::ErrorCode;
-
-/// The hash of a connection's last valid token. Verifying it again would cost more than most queries.
-pub(crate) type VerifiedToken = Mutex<Option<(Digest, Login)>>;
 
 pub(crate) async fn authenticate_request(
     Extension(gateway): Extension<Arc<Gateway>>,
@@ -27,16 +23,7 @@ pub(crate) async fn authenticate_request(
     let (config, now_ms) = (&gateway.config, read_system_time_ms());
     let (context, node) = (config.configurations.get_latest(), (config.validator, config.node_key));
     let token = value.to_str().unwrap_or_default().parse::<ReadToken>();
-    let verify_token = |token: ReadToken| {
-        // Readers can share the connection of a proxy, and the duration of a comparison must not reveal a token.
-        let digest = Digest::hash_value(&token);
-        let mut verified = gateway.verified_token.lock().unwrap_or_else(PoisonError::into_inner);
-        match *verified {
-            Some((known, login)) if known == digest && login.expiry_ms > Some(now_ms) => Ok(login),
-            _ => Ok(verified.insert((digest, token.verify_for_http(&context, node, now_ms)?)).1),
-        }
-    };
-    match token.and_then(verify_token) {
+    match token.and_then(|token| token.verify_for_http(&context, node, now_ms)) {
         Ok(login) => {
             let gateway = Gateway { login: Some(login), ..Gateway::clone(&gateway) };
             request.extensions_mut().insert(Arc::new(gateway));

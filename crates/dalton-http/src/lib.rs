@@ -86,7 +86,6 @@ struct Gateway {
     requests: mpsc::Sender<(GatewayRequest, Origin)>,
     origin: Origin,
     login: Option<Login>,
-    verified_token: Arc<authentication::VerifiedToken>,
     memory: Arc<MemoryBudget>,
     worker: Handle,
 }

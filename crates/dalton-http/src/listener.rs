@@ -69,7 +69,6 @@ impl GatewayServer {
                 requests: self.requests.clone(),
                 origin: permit.origin.clone(),
                 login: None,
-                verified_token: Arc::default(),
                 memory: Arc::new(MemoryBudget::new(
                     budget.clone(),
                     block_slots.clone(),

@@ -170,7 +170,6 @@ mod tests {
                     config: config.clone(),
                     requests: requests.clone(),
                     login: None,
-                    verified_token: Arc::default(),
                     memory: MemoryBudget::new(SharedBudget::new(0), slots.clone(), origin.clone())
                         .into(),
                     origin,

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
-use dalton_ledger::{
-    CLOSED_BIDDERS_PER_BLOCK, Ledger, MAX_CREDIT_LINES_PER_AUCTIONEER, OpeningJob,
-};
+use dalton_ledger::{CLOSED_BIDDERS_PER_BLOCK, Ledger};
 use dalton_sealing::BidSealer;
 use dalton_sealing::testing::TestSealingKey;
 use dalton_types::testing::{TestChain, create_auction_terms};
@@ -18,6 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const BIDS_PER_BIDDER: u32 = 4;
 const BIDS_PER_BLOCK: usize = 3200;
 const LOT_CENTS: u64 = 100;
 
@@ -25,20 +24,14 @@ const LOT_CENTS: u64 = 100;
 struct Arguments {
     #[arg(long, default_value_t = 800)]
     bidders: usize,
-    #[arg(long, default_value_t = 4)]
-    bids_per_bidder: u32,
     /// Auctions with one cutoff and the same bidders.
     #[arg(long, default_value_t = 1)]
     auctions: usize,
-    /// Submit no opening key, so that the auctions are voided.
-    #[arg(long)]
-    void: bool,
 }
 
 struct Runner {
     chain: TestChain,
     ledger: Ledger,
-    bids_per_bidder: u32,
 }
 
 impl Runner {
@@ -77,13 +70,8 @@ impl Runner {
         duration
     }
 
-    fn seal_bids(
-        &self,
-        id: AuctionId,
-        bidder: &PrivateKey,
-        sealer: &BidSealer,
-    ) -> Vec<Transaction> {
-        let sealer = sealer.share_key(bidder.get_public_key());
+    fn seal_bids(&self, id: AuctionId, bidder: &PrivateKey, key: &SealingKey) -> Vec<Transaction> {
+        let sealer = BidSealer::new(bidder, self.chain.context.chain_id, id, key).unwrap();
         let create_bid = |bid_id| {
             let amount_cents = LOT_CENTS * rand::random_range(1..20);
             let content = BidContent { amount_cents, rate_ppm: Some(rand::random_range(0..200)) };
@@ -93,45 +81,26 @@ impl Runner {
                 Operation::Bid { auction_id: id, bid_id, version: 0, payload },
             )
         };
-        (0..self.bids_per_bidder).map(create_bid).collect()
+        (0..BIDS_PER_BIDDER).map(create_bid).collect()
     }
 }
 
-/// The auctioneer borrows half of what is bid from its bidders, which it lists if they fit.
-fn create_terms(bidder_count: usize, bids_per_bidder: u32, cutoff_ms: Timestamp) -> AuctionTerms {
+/// The auctioneer borrows half of what is bid from the bidders of its list.
+fn create_terms(bidder_count: usize, cutoff_ms: Timestamp) -> AuctionTerms {
     let defaults = create_auction_terms(cutoff_ms);
     let clearing = ClearingTerms {
-        offering_cents: 5 * LOT_CENTS * u64::from(bids_per_bidder) * bidder_count as u64,
+        offering_cents: 5 * LOT_CENTS * u64::from(BIDS_PER_BIDDER) * bidder_count as u64,
         lot_cents: LOT_CENTS,
         rate_tick_ppm: 1,
-        max_bids_per_bidder: bids_per_bidder,
+        max_bids_per_bidder: BIDS_PER_BIDDER,
         ..defaults.clearing
     };
     AuctionTerms {
         clearing,
         maturity_ms: cutoff_ms.add_ms(86_400_000),
-        bidder_list: (bidder_count <= MAX_CREDIT_LINES_PER_AUCTIONEER as usize).then_some(0),
+        bidder_list: Some(0),
         ..defaults
     }
-}
-
-/// Repeats the bid key that `first_job` has unlocked.
-fn create_report(
-    first_job: &OpeningJob,
-    job: &OpeningJob,
-    bidder_count: usize,
-) -> Option<Operation> {
-    job.reporters?;
-    let Operation::ReportBidKeys { auction_id, mut bid_keys, .. } = first_job.compute_report()
-    else {
-        unreachable!("an opening job reports bid keys")
-    };
-    bid_keys.truncate(bidder_count - job.segment_index as usize * BIDDERS_PER_SEGMENT);
-    Some(Operation::ReportBidKeys { auction_id, segment_index: job.segment_index, bid_keys })
-}
-
-fn list_auctions(ledger: &Ledger) -> Vec<SealedAuction> {
-    ledger.iter_sealed_auctions_at(ledger.get_height()).unwrap().copied().collect()
 }
 
 fn read_cpu_time() -> Duration {
@@ -144,10 +113,7 @@ fn print_stage(name: &str, mut durations: Vec<Duration>) {
     }
     durations.sort();
     let (count, median) = (durations.len(), durations[durations.len() / 2]);
-    let (longest, total) = (durations[count - 1], durations.iter().sum::<Duration>());
-    println!(
-        "{name}: {count} blocks, median {median:.2?}, longest {longest:.2?}, total {total:.2?}"
-    );
+    println!("{name}: {count} blocks, median {median:.2?}, longest {:.2?}", durations[count - 1]);
 }
 
 fn main() {
@@ -157,8 +123,7 @@ fn main() {
         genesis.parameters.snapshot_interval_blocks = 10_000;
     });
     let ledger = Ledger::from_genesis(Arc::clone(&chain.context), &chain.genesis, None).unwrap();
-    let mut runner =
-        Runner { chain: chain.clone(), ledger, bids_per_bidder: arguments.bids_per_bidder };
+    let mut runner = Runner { chain: chain.clone(), ledger };
     let (auctioneer, bidders) = chain.account_keys.split_first().unwrap();
     let (validator, sealing_key) = (&chain.validator_keys[0], TestSealingKey::new(0));
 
@@ -174,17 +139,11 @@ fn main() {
             },
         )
     });
-    let terms = create_terms(
-        bidders.len(),
-        arguments.bids_per_bidder,
-        runner.ledger.get_time_ms().add_ms(60_000),
-    );
+    let terms = create_terms(bidders.len(), runner.ledger.get_time_ms().add_ms(60_000));
     let creation = (auctioneer, Operation::CreateAuction { terms: Box::new(terms) });
-    let setup: Vec<_> = (key_steps
-        .chain(lists.filter(|_| terms.bidder_list.is_some()))
-        .chain(vec![creation; arguments.auctions]))
-    .map(|(sender, operation)| runner.create_transaction(sender, operation))
-    .collect();
+    let setup: Vec<_> = (key_steps.chain(lists).chain(vec![creation; arguments.auctions]))
+        .map(|(sender, operation)| runner.create_transaction(sender, operation))
+        .collect();
     runner.commit_block(1, &setup);
     let ids: Vec<AuctionId> = setup
         .iter()
@@ -193,13 +152,9 @@ fn main() {
         .map(|creation| creation.get_id().into())
         .collect();
 
-    // Pairings are the workers' job, so all bidders share one here.
-    let create_sealer =
-        |&id| BidSealer::new(auctioneer, chain.context.chain_id, id, &sealing_key.key).unwrap();
-    let sealers = Vec::from_iter(ids.iter().map(create_sealer));
     let bids: Vec<_> = (bidders.par_iter())
         .flat_map_iter(|bidder| {
-            ids.iter().zip(&sealers).flat_map(|(&id, sealer)| runner.seal_bids(id, bidder, sealer))
+            ids.iter().flat_map(|&id| runner.seal_bids(id, bidder, &sealing_key.key))
         })
         .collect();
     print_stage(
@@ -213,14 +168,6 @@ fn main() {
         intervals_ms.map(|interval_ms| runner.commit_block(interval_ms, &[])).collect(),
     );
 
-    if arguments.void {
-        let mut durations = Vec::new();
-        while !list_auctions(&runner.ledger).iter().all(SealedAuction::is_finished) {
-            durations.push(runner.commit_block(150, &[]));
-        }
-        return print_stage("timeout and voiding", durations);
-    }
-
     let submit_key = |&auction_id: &AuctionId| {
         let key = sealing_key.create_opening_key(chain.context.chain_id, auction_id);
         runner.ledger.cache_opening_key(auction_id, key);
@@ -230,16 +177,18 @@ fn main() {
         )
     };
     let mut submissions: Vec<_> = ids.iter().map(submit_key).collect();
-    let jobs = runner.ledger.list_opening_jobs();
-    for jobs in jobs.chunk_by(|left, right| left.auction_id == right.auction_id) {
-        let reports = jobs.iter().filter_map(|job| create_report(&jobs[0], job, bidders.len()));
-        submissions.extend(reports.map(|report| runner.create_transaction(validator, report)));
-    }
+    submissions.par_extend(runner.ledger.list_opening_jobs().par_iter().filter_map(|job| {
+        let report = runner.create_transaction(validator, job.compute_report());
+        job.reporters.map(|_| report)
+    }));
+    print_stage("keys", vec![runner.commit_block(150, &submissions)]);
 
     let (mut opening, mut settlement) = (Vec::new(), Vec::new());
+    let list_auctions = |ledger: &Ledger| -> Vec<SealedAuction> {
+        ledger.iter_sealed_auctions_at(ledger.get_height()).unwrap().copied().collect()
+    };
     while !list_auctions(&runner.ledger).iter().all(SealedAuction::is_finished) {
-        let duration = runner.commit_block(150, &std::mem::take(&mut submissions));
-        let height = runner.ledger.get_height();
+        let (duration, height) = (runner.commit_block(150, &[]), runner.ledger.get_height());
         let is_settling = list_auctions(&runner.ledger)
             .iter()
             .any(|auction| auction.last_activity_height == height);

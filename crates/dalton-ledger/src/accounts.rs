@@ -8,7 +8,7 @@ use dalton_types::{
 };
 use foldhash::{HashMap, HashMapExt};
 
-use crate::collections::{CowVec, Interner, Table, map_ranges, prefetch_values};
+use crate::collections::{CowVec, Interner, Table, prefetch_values};
 use crate::shared_limit::HolderCounts;
 
 pub const MAX_ACCOUNT_COUNT: u32 = 1 << 25;
@@ -38,7 +38,7 @@ pub(crate) struct Accounts {
     holders: HolderCounts,
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AccountsImage {
     identities: CowVec<(PublicKey, Roles)>,
     balances_cents: CowVec<u64>,
@@ -77,38 +77,9 @@ impl AccountsImage {
         Ok(image)
     }
 
-    /// Removes the first `count` identities, which never change, and keeps all balances.
-    pub fn omit_identities(&mut self, count: u32) {
-        if count > 0 {
-            let all = std::mem::take(&mut self.identities);
-            self.identities.extend_from_range(&all, count..all.get_length());
-        }
-    }
-
-    pub fn has_omitted_identities(&self) -> bool {
-        self.identities.get_length() < self.balances_cents.get_length()
-    }
-
-    /// Reverses [`Self::omit_identities`] with those of the image that `reader` starts with, and
-    /// returns their number.
-    pub fn restore_identities(&mut self, reader: &mut impl std::io::Read) -> std::io::Result<u32> {
-        let later = std::mem::replace(&mut self.identities, CowVec::deserialize_reader(reader)?);
-        self.identities.extend_from_range(&later, 0..later.get_length());
-        Ok(self.identities.get_length() - later.get_length())
-    }
-
     fn push_table(&mut self, mut table: &[u8]) -> std::io::Result<()> {
-        const GROUP_LENGTH: usize = 256;
-        let (mut identities, mut balances_cents) = (Vec::new(), Vec::new());
-        let mut indexes = 0..u32::deserialize(&mut table)?;
-        while !indexes.is_empty() {
-            for _ in indexes.by_ref().take(GROUP_LENGTH) {
-                let account = GenesisAccount::deserialize(&mut table)?;
-                identities.push((account.public_key, account.roles));
-                balances_cents.push(account.balance_cents);
-            }
-            self.identities.extend_from_slice(identities.drain(..).as_slice());
-            self.balances_cents.extend_from_slice(balances_cents.drain(..).as_slice());
+        for _ in 0..u32::deserialize(&mut table)? {
+            self.push_account(&GenesisAccount::deserialize(&mut table)?);
         }
         match table.len() {
             0 => Ok(()),
@@ -133,28 +104,14 @@ impl Accounts {
         if identities.get_length() > MAX_ACCOUNT_COUNT {
             return Err(AccountTableError::TooManyAccounts);
         }
-        let summaries = map_ranges(identities.get_length(), |indexes| {
-            let (mut auctioneer_count, mut held_cents) = (0, 0);
-            for index in indexes {
-                let (key, roles) = &identities[index];
-                if key.has_small_order() {
-                    return Err(GenesisError::SmallOrderAccount(*key));
-                }
-                auctioneer_count += u32::from(roles.auctioneer);
-                held_cents += u128::from(balances_cents[index]);
-            }
-            Ok((auctioneer_count, held_cents))
-        });
-        let (mut holders, mut supply_cents) = (HolderCounts::default(), bonded_cents);
-        for summary in summaries {
-            let (auctioneer_count, held_cents) = summary?;
-            holders.auctioneer_count += auctioneer_count;
-            supply_cents += held_cents;
+        if let Some((key, _)) = identities.iter().find(|(key, _)| key.has_small_order()) {
+            return Err(GenesisError::SmallOrderAccount(*key).into());
         }
-        if supply_cents > u128::from(u64::MAX) {
+        let held_cents: u128 = balances_cents.iter().map(|&cents| u128::from(cents)).sum();
+        if held_cents + bonded_cents > u128::from(u64::MAX) {
             return Err(GenesisError::SupplyOverflow.into());
         }
-        holders.account_count = identities.get_length();
+        let holders = HolderCounts::default().add_accounts(identities.iter());
         let identities = Table::from_entries(identities).map_err(GenesisError::DuplicateAccount)?;
         Ok(Self { identities, balances_cents, holders })
     }
@@ -176,18 +133,8 @@ impl Accounts {
         self.holders
     }
 
-    pub fn iter_keys(&self) -> impl ExactSizeIterator<Item = PublicKey> {
-        (0..self.get_count()).map(|index| self.identities.get_entries()[index].0)
-    }
-
-    /// Returns the keys for whose index and registered roles `is_selected` holds.
-    pub fn select_keys(&self, is_selected: impl Fn(u32, Roles) -> bool + Sync) -> Vec<PublicKey> {
-        let identities = self.identities.get_entries();
-        let parts = map_ranges(self.get_count(), |indexes| {
-            let selected = indexes.filter(|&index| is_selected(index, identities[index].1));
-            Vec::from_iter(selected.map(|index| identities[index].0))
-        });
-        parts.concat()
+    pub fn iter_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.identities.get_entries().iter().map(|&(key, _)| key)
     }
 
     pub fn find_index(&self, public_key: &PublicKey) -> Option<u32> {

@@ -65,13 +65,7 @@ pub(crate) fn execute_block(
     assert_eq!(input.height, expected_height, "ancestors must reach the committed block");
 
     let mut balances = Balances::new(&state.accounts, ancestors);
-    let key_operations =
-        match input.rules_version >= RulesVersion::V4 && parent.market.has_queued_auctions() {
-            true => list_key_operations(state, ancestors, context, input),
-            false => Vec::new(),
-        };
-    let mut market =
-        MarketExecution::begin_block(parent, context, input, &key_operations, &mut balances);
+    let mut market = MarketExecution::begin_block(parent, context, input, &mut balances);
     let registry = RegistryExecution::begin_block(parent, input.time_ms, &mut market);
     let market_changes = balances.list_changes();
 
@@ -124,7 +118,8 @@ pub(crate) fn execute_block(
     let execute_transaction = |index: usize| {
         let transaction = transactions[index];
         let (sender, target) = (handles[2 * index], handles[2 * index + 1]);
-        if !has_valid_expiry(transaction, input.time_ms) {
+        let id = transaction.get_id();
+        if id.is_expired_at(input.time_ms) || id.expires_too_far_after(input.time_ms) {
             return None;
         }
         if let Some(validator) = find_sending_validator(context, transaction) {
@@ -277,35 +272,6 @@ pub(crate) fn execute_block(
     ExecutedBlock { results, state_changes_hash, events, next_context, overlay }
 }
 
-fn has_valid_expiry(transaction: &Transaction, time_ms: Timestamp) -> bool {
-    let id = transaction.get_id();
-    !id.is_expired_at(time_ms) && !id.expires_too_far_after(time_ms)
-}
-
-/// Returns the opening keys and reports of bid keys that get a position in the block, in order.
-fn list_key_operations<'a>(
-    state: &State,
-    ancestors: &[&Overlay],
-    context: &ChainContext,
-    input: &BlockInput<'a>,
-) -> Vec<(ValidatorIndex, &'a Operation)> {
-    let (mut operations, mut ids) = (Vec::new(), Vec::new());
-    for transaction in iter_transactions(input.batches) {
-        let operation = &transaction.get_body().operation;
-        if let Operation::SubmitOpeningKey { .. } | Operation::ReportBidKeys { .. } = operation
-            && has_valid_expiry(transaction, input.time_ms)
-            && let Some(sender) = find_sending_validator(context, transaction)
-        {
-            operations.push((sender, operation));
-            ids.push(ShortId::from(transaction.get_id()));
-        }
-    }
-    let ancestor_ids = ancestors.iter().map(|overlay| &overlay.ids[..]);
-    let mut duplicates = state.positions.load_ids(ancestor_ids, &ids);
-    let indexes = (0..operations.len()).filter(|&index| duplicates.claim_position(index));
-    indexes.map(|index| operations[index]).collect()
-}
-
 /// Returns the account that the operation names, or the sender if it names none.
 fn get_target_key(transaction: &Transaction, market: &MarketExecution<'_>) -> PublicKey {
     let body = transaction.get_body();
@@ -360,8 +326,11 @@ impl BlockState<'_> {
                 self.epochs.execute_rejoin(&mut self.penalties, sender, block)
             }
             Operation::GenerateKey { step } => self.sealing.execute_step(context, sender, step),
-            operation @ (Operation::SubmitOpeningKey { .. } | Operation::ReportBidKeys { .. }) => {
-                self.market.take_key_result(sender, operation)
+            Operation::SubmitOpeningKey { auction_id, opening_key } => {
+                to_result(self.market.accept_opening_key(sender, *auction_id, **opening_key))
+            }
+            Operation::ReportBidKeys { auction_id, segment_index, bid_keys } => {
+                self.market.count_key_report(sender, *auction_id, *segment_index, bid_keys)
             }
             Operation::ReportStagedRelease { release } => {
                 self.upgrade.execute_report(context, sender, *release)

@@ -3,7 +3,7 @@
 mod accounts;
 mod market;
 
-use std::io::{self, Read};
+use std::io::Read;
 use std::sync::Arc;
 
 use dalton_types::{
@@ -58,32 +58,12 @@ impl Ledger {
         context: Arc<ChainContext>,
         reader: impl Read,
     ) -> Result<Self, SnapshotError> {
-        Self::from_increment(context, reader, |_| Err(io::ErrorKind::NotFound.into()))
-    }
-
-    /// Acts as [`Self::from_snapshot`], and also reads what [`Snapshot::write_increment`] wrote.
-    /// `open_base` then opens the scheduled snapshot at the given height.
-    pub fn from_increment<R: Read>(
-        context: Arc<ChainContext>,
-        reader: R,
-        open_base: impl FnOnce(Height) -> io::Result<R>,
-    ) -> Result<Self, SnapshotError> {
-        let (state, snapshots) = read_snapshot(&context, reader, open_base)?;
+        let (state, snapshots) = read_snapshot(&context, reader)?;
         Ok(Self { state: Arc::new(state), history: History::default(), snapshots })
     }
 
     /// Executes and commits the next stored block. After an error the ledger is unchanged.
     pub fn replay_block(&mut self, block: &CommittedBlock) -> Result<(), ReplayError> {
-        let overlay = self.execute_committed_block(block)?;
-        self.commit_block(overlay);
-        Ok(())
-    }
-
-    /// Executes the next block, checks the output against its header, and returns what to commit.
-    pub fn execute_committed_block(
-        &self,
-        block: &CommittedBlock,
-    ) -> Result<Arc<Overlay>, ReplayError> {
         let (record, header) = (&block.record, &block.record.header);
         let (height, expected) = (header.height, self.get_height().add_blocks(1));
         if height != expected {
@@ -118,18 +98,14 @@ impl Ledger {
                 return Err(ReplayError::Divergence { height, field });
             }
         }
-        Ok(overlay)
+        self.commit_block(overlay);
+        Ok(())
     }
 
     /// Returns the newest snapshot, once. Writing it on another thread spares the block that
     /// first carries its id from hashing it.
     pub fn take_pending_snapshot(&mut self) -> Option<Snapshot> {
         self.snapshots.take_pending()
-    }
-
-    /// Returns a snapshot of the last committed block, whatever the schedule.
-    pub fn create_snapshot(&self) -> Snapshot {
-        self.snapshots.create_snapshot(&self.state)
     }
 
     pub fn get_height(&self) -> Height {

@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{Height, Timestamp, TransactionId};
 
-use crate::collections::{CowVec, InternedKey, Interner, Table, map_tasks, select_thread_count};
+use crate::collections::{CowVec, InternedKey, Interner, Table};
 
 const BUCKET_WIDTH_MS: u64 = 512;
-/// Bounds the memory that a new bucket allocates before it has entries: 3 MiB.
-const MAX_INITIAL_CAPACITY: u32 = 1 << 18;
+/// Bounds the memory that a new bucket allocates before it has entries: 2 MiB.
+const MAX_INITIAL_CAPACITY: u32 = 1 << 17;
 
 /// Two halves, because a `u128` would be padded to 16-byte alignment.
 type HashPrefix = (u64, u64);
@@ -59,9 +59,7 @@ impl Positions {
     /// Returns `None` if `image` repeats an id.
     pub fn from_image(image: PositionsImage) -> Option<Self> {
         let index_bucket = |(bucket, entries)| Some((bucket, Table::from_entries(entries).ok()?));
-        let id_count = image.values().map(|entries| entries.get_length() as usize).sum();
-        let buckets = map_tasks(select_thread_count(id_count), image.into_iter(), index_bucket);
-        Some(Self { buckets: buckets.into_iter().collect::<Option<_>>()? })
+        Some(Self { buckets: image.into_iter().map(index_bucket).collect::<Option<_>>()? })
     }
 
     pub fn create_image(&self) -> PositionsImage {

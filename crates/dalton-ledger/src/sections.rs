@@ -6,14 +6,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, Height, LoanId, OwnerBudgets, RulesVersion, SealingState, Timestamp, UpgradeState,
-    ValidatorIndex, VoidReason,
+    ValidatorIndex,
 };
 
 use crate::archives::Archives;
 use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
-    BidSigners, Collection, DeferredBooks, DeferredKeys, Extension, Grace, Halt, KeySource, Market,
+    BidSigners, Collection, DeferredBooks, Extension, Grace, Halt, KeySource, Market,
     ReceiptAmounts, References, Timeline,
 };
 use crate::money::Money;
@@ -126,8 +126,6 @@ pub(crate) struct Version5Sections {
     halt: Halt,
     references: References,
     upgrade: Arc<UpgradeState>,
-    deferred_keys: DeferredKeys,
-    void_reasons: PersistentMap<AuctionId, VoidReason>,
 }
 
 impl Version5Sections {
@@ -144,8 +142,6 @@ impl Version5Sections {
             halt: head.market.halt.clone(),
             references: head.market.references.clone(),
             upgrade: Arc::clone(&head.upgrade),
-            deferred_keys: head.market.deferred_keys.clone(),
-            void_reasons: head.market.void_reasons.clone(),
         }
     }
 
@@ -162,8 +158,6 @@ impl Version5Sections {
         head.market.halt = self.halt;
         head.market.references = self.references;
         head.upgrade = self.upgrade;
-        head.market.deferred_keys = self.deferred_keys;
-        head.market.void_reasons = self.void_reasons;
     }
 }
 

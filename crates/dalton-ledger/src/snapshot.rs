@@ -11,9 +11,6 @@
 //! Version 4 is the state after a block of rules version 3, and also appends the [`Version4Sections`].
 //! It ends with [`OPTIONAL_SECTIONS_TAG`] and the [`OptionalSections`], unless those are empty.
 //! Version 5 is the state after a block of rules version 4, with the [`Version5Sections`] before that tag.
-//!
-//! An *increment* is the encoding of a local snapshot without the account keys and roles that its
-//! *base*, the last scheduled snapshot, holds. Those are three quarters of a large state.
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -22,7 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     ChainContext, ChainId, Digest, Height, RulesVersion, SNAPSHOT_CHUNK_BYTES,
-    SNAPSHOT_DISTANCE_BLOCKS, SnapshotId,
+    SNAPSHOT_DISTANCE_BLOCKS, SnapshotId, Timestamp,
 };
 
 use crate::sections::{
@@ -52,8 +49,6 @@ pub enum SnapshotError {
     TrailingBytes,
     #[error("the snapshot holds an invalid state: {0}")]
     InvalidState(String),
-    #[error("the snapshot needs the accounts of the one at height {height}: {cause}")]
-    UnusableBase { height: Height, cause: Box<Self> },
 }
 
 /// The state after one block. It shares memory with the ledger, and later blocks do not change it.
@@ -61,7 +56,6 @@ pub enum SnapshotError {
 pub struct Snapshot {
     id: Arc<LazyId>,
     content: Arc<Content>,
-    base_account_count: u32,
 }
 
 struct Content {
@@ -90,20 +84,9 @@ impl Snapshot {
 
     /// Streams the encoding to `writer`, which needs no buffer of its own, and returns the id.
     pub fn write_to(&self, writer: impl Write) -> io::Result<SnapshotId> {
-        let id = self.get_id();
-        self.write_unhashed(writer).map(|()| id)
-    }
-
-    /// Acts as [`Self::write_to`] without computing the id.
-    pub fn write_unhashed(&self, writer: impl Write) -> io::Result<()> {
-        self.content.write_encoding(&self.content.state, writer)
-    }
-
-    /// Writes what [`crate::Ledger::from_increment`] reads. The snapshot must not be a scheduled one.
-    pub fn write_increment(&self, writer: impl Write) -> io::Result<()> {
-        let mut state = self.content.state.clone();
-        state.accounts.omit_identities(self.base_account_count);
-        self.content.write_encoding(&state, writer)
+        // Writing outside of the `OnceLock` keeps a stalled disk from blocking block execution.
+        let digest = self.content.write_encoding(writer)?;
+        Ok(self.id.initialize_digest(|| digest))
     }
 }
 
@@ -114,10 +97,11 @@ impl std::fmt::Debug for Snapshot {
 }
 
 impl Content {
-    fn write_encoding(&self, state: &StateImage, writer: impl Write) -> io::Result<()> {
+    fn write_encoding(&self, writer: impl Write) -> io::Result<Digest> {
         let earlier_ids: Vec<_> = self.earlier_ids.iter().map(|id| id.resolve_id()).collect();
-        let mut buffered = BufWriter::with_capacity(SNAPSHOT_CHUNK_BYTES, writer);
-        let head = &state.head;
+        let hashing = HashingWriter { writer, hasher: ChunkHasher::default() };
+        let mut buffered = BufWriter::with_capacity(SNAPSHOT_CHUNK_BYTES, hashing);
+        let head = &self.state.head;
         let sections = Sections::from_head(head);
         let version = match head.rules_version {
             RulesVersion::V1 if sections.is_empty() => VERSION_WITHOUT_SECTIONS,
@@ -126,7 +110,7 @@ impl Content {
             RulesVersion::V3 => VERSION_OF_RULES_3,
             RulesVersion::V4 => VERSION_OF_RULES_4,
         };
-        (MAGIC, version, self.chain_id, earlier_ids, state).serialize(&mut buffered)?;
+        (MAGIC, version, self.chain_id, earlier_ids, &self.state).serialize(&mut buffered)?;
         if version >= VERSION_WITH_SECTIONS {
             sections.serialize(&mut buffered)?;
         }
@@ -142,7 +126,9 @@ impl Content {
         if let Some(sections) = OptionalSections::from_head(head) {
             (OPTIONAL_SECTIONS_TAG, sections).serialize(&mut buffered)?;
         }
-        buffered.flush()
+        let HashingWriter { mut writer, hasher } = buffered.into_inner()?;
+        writer.flush()?;
+        Ok(hasher.finish_digest())
     }
 }
 
@@ -153,12 +139,14 @@ impl LazyId {
 
     /// Hashes the snapshot if nothing else has.
     pub fn resolve_id(&self) -> SnapshotId {
-        let digest = *self.digest.get_or_init(|| {
+        self.initialize_digest(|| {
             let content = self.lock_content().clone().expect("an id without a digest has content");
-            let mut hasher = ChunkHasher::default();
-            content.write_encoding(&content.state, &mut hasher).expect("hashing cannot fail");
-            hasher.finish_digest()
-        });
+            content.write_encoding(io::sink()).expect("a sink accepts all writes")
+        })
+    }
+
+    fn initialize_digest(&self, compute_digest: impl FnOnce() -> Digest) -> SnapshotId {
+        let digest = *self.digest.get_or_init(compute_digest);
         let released = self.lock_content().take();
         drop(released);
         SnapshotId { height: self.height, digest }
@@ -169,10 +157,11 @@ impl LazyId {
     }
 }
 
-/// Replaying this many transactions takes about a quarter of a second.
-const MIN_REPLAY_TRANSACTION_COUNT: u64 = 500_000;
-/// The balances of this many accounts take half as much disk as one transaction.
-const ACCOUNTS_PER_TRANSACTION: u64 = 16;
+/// Replaying this many transactions takes about half a second.
+const MIN_REPLAY_TRANSACTION_COUNT: u64 = 1_000_000;
+/// A local snapshot this long before a switch of release is on the disk in time, and leaves the next
+/// process little to replay.
+const SWITCH_SNAPSHOT_LEAD_MS: u64 = 3000;
 
 /// Takes snapshots, and keeps the ids that the headers above the last committed block carry.
 ///
@@ -184,8 +173,8 @@ pub(crate) struct SnapshotSchedule {
     pending: Option<Snapshot>,
     /// Since the last snapshot of either kind.
     transaction_count: u64,
-    /// Of the last scheduled snapshot, or 0 if that is unknown.
-    base_account_count: u32,
+    /// The `earliest_ms` of the last scheduled switch for which a snapshot was taken.
+    prepared_switch_ms: Timestamp,
 }
 
 impl SnapshotSchedule {
@@ -200,7 +189,7 @@ impl SnapshotSchedule {
             ids: ids.into_iter().map(LazyId::from_id).collect(),
             pending: None,
             transaction_count: 0,
-            base_account_count: 0,
+            prepared_switch_ms: Timestamp(0),
         }
     }
 
@@ -213,39 +202,32 @@ impl SnapshotSchedule {
 
     /// Must be called after each commit.
     pub fn handle_commit(&mut self, state: &State, transaction_count: usize) {
-        let height = state.head.height;
+        let (chain_id, height) = (state.context.chain_id, state.head.height);
         let carried_height = self.get_carried_height(height.add_blocks(1));
         self.ids.retain(|id| id.height >= carried_height);
         self.transaction_count += transaction_count as u64;
         let is_scheduled = height.0.is_multiple_of(self.interval_blocks);
-        if is_scheduled || self.is_local_snapshot_due(state) {
-            let snapshot = self.create_snapshot(state);
-            if is_scheduled {
-                self.ids.push_back(Arc::clone(&snapshot.id));
-                self.base_account_count = state.accounts.get_count();
-            }
-            (self.pending, self.transaction_count) = (Some(snapshot), 0);
+        let switch_ms = find_imminent_switch(state).filter(|&it| it != self.prepared_switch_ms);
+        if is_scheduled || switch_ms.is_some() || self.is_local_snapshot_due(state) {
+            self.prepared_switch_ms = switch_ms.unwrap_or(self.prepared_switch_ms);
+            self.transaction_count = 0;
+            let earlier_ids = self.ids.iter().cloned().collect();
+            let content = Arc::new(Content { chain_id, earlier_ids, state: state.create_image() });
+            let unhashed = Mutex::new(Some(Arc::clone(&content)));
+            let id = Arc::new(LazyId { height, digest: OnceLock::new(), content: unhashed });
+            self.ids.extend(is_scheduled.then(|| Arc::clone(&id)));
+            self.pending = Some(Snapshot { id, content });
         }
     }
 
-    pub fn create_snapshot(&self, state: &State) -> Snapshot {
-        let (chain_id, height) = (state.context.chain_id, state.head.height);
-        let earlier_ids = self.ids.iter().filter(|id| id.height < height).cloned().collect();
-        let content = Arc::new(Content { chain_id, earlier_ids, state: state.create_image() });
-        let unhashed = Mutex::new(Some(Arc::clone(&content)));
-        let id = Arc::new(LazyId { height, digest: OnceLock::new(), content: unhashed });
-        Snapshot { id, content, base_account_count: self.base_account_count }
-    }
-
-    /// A local snapshot keeps its distance from the scheduled ones, so that it never delays or
-    /// replaces their writes.
+    /// A snapshot costs about as much per account as the replay does per transaction. It keeps its
+    /// distance from the scheduled ones, so that it never delays or replaces their writes.
     fn is_local_snapshot_due(&self, state: &State) -> bool {
         let offset_blocks = state.head.height.0 % self.interval_blocks;
         offset_blocks.is_multiple_of(SNAPSHOT_DISTANCE_BLOCKS)
             && offset_blocks + SNAPSHOT_DISTANCE_BLOCKS <= self.interval_blocks
             && self.transaction_count
-                >= MIN_REPLAY_TRANSACTION_COUNT
-                    .max(u64::from(state.accounts.get_count()) / ACCOUNTS_PER_TRANSACTION)
+                >= MIN_REPLAY_TRANSACTION_COUNT.max(state.accounts.get_count().into())
     }
 
     pub fn take_pending(&mut self) -> Option<Snapshot> {
@@ -265,46 +247,29 @@ impl SnapshotSchedule {
     }
 }
 
-/// Returns the version and the earlier ids.
-fn read_preamble(
-    context: &ChainContext,
-    reader: &mut impl Read,
-) -> Result<(u8, Vec<SnapshotId>), SnapshotError> {
-    if <[u8; 8]>::deserialize_reader(reader)? != MAGIC {
-        return Err(SnapshotError::WrongMagic);
-    }
-    let version = u8::deserialize_reader(reader)?;
-    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_4).contains(&version) {
-        return Err(SnapshotError::UnsupportedVersion(version));
-    }
-    let found = ChainId::deserialize_reader(reader)?;
-    if found != context.chain_id {
-        return Err(SnapshotError::WrongChain { found, expected: context.chain_id });
-    }
-    Ok((version, Vec::deserialize_reader(reader)?))
+fn find_imminent_switch(state: &State) -> Option<Timestamp> {
+    let switch_ms = state.head.upgrade.scheduled?.earliest_ms;
+    (switch_ms.get_ms_since(state.head.time_ms) <= SWITCH_SNAPSHOT_LEAD_MS).then_some(switch_ms)
 }
 
-/// Returns the number of accounts in `base`.
-fn complete_increment(
+pub(crate) fn read_snapshot(
     context: &ChainContext,
-    image: &mut StateImage,
-    base: io::Result<impl Read>,
-) -> Result<u32, SnapshotError> {
-    let mut reader = BufReader::with_capacity(SNAPSHOT_CHUNK_BYTES, base?);
-    read_preamble(context, &mut reader)?;
-    StateImage::skip_to_accounts(&mut reader)?;
-    Ok(image.accounts.restore_identities(&mut reader)?)
-}
-
-pub(crate) fn read_snapshot<R: Read>(
-    context: &ChainContext,
-    reader: R,
-    open_base: impl FnOnce(Height) -> io::Result<R>,
+    reader: impl Read,
 ) -> Result<(State, SnapshotSchedule), SnapshotError> {
     let hashing = HashingReader { reader, hasher: ChunkHasher::default() };
     let mut hashing = BufReader::with_capacity(SNAPSHOT_CHUNK_BYTES, hashing);
-    let (version, mut ids) = read_preamble(context, &mut hashing)?;
-    let mut image = StateImage::deserialize_reader(&mut hashing)?;
+    if <[u8; 8]>::deserialize_reader(&mut hashing)? != MAGIC {
+        return Err(SnapshotError::WrongMagic);
+    }
+    let version = u8::deserialize_reader(&mut hashing)?;
+    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_4).contains(&version) {
+        return Err(SnapshotError::UnsupportedVersion(version));
+    }
+    let found = ChainId::deserialize_reader(&mut hashing)?;
+    if found != context.chain_id {
+        return Err(SnapshotError::WrongChain { found, expected: context.chain_id });
+    }
+    let (mut ids, mut image) = <(Vec<SnapshotId>, StateImage)>::deserialize_reader(&mut hashing)?;
     if version >= VERSION_WITH_SECTIONS {
         let sections = Sections::deserialize_reader(&mut hashing)?;
         if sections.is_empty() && version == VERSION_WITH_SECTIONS {
@@ -336,25 +301,13 @@ pub(crate) fn read_snapshot<R: Read>(
     }
     let digest = hashing.into_inner().hasher.finish_digest();
 
-    let (height, mut base_account_count) = (image.head.height, 0);
-    let base_height = Height(height.0 - height.0 % context.parameters.snapshot_interval_blocks);
-    if height != base_height && image.accounts.has_omitted_identities() {
-        base_account_count =
-            complete_increment(context, &mut image, open_base(base_height)).map_err(|cause| {
-                SnapshotError::UnusableBase { height: base_height, cause: cause.into() }
-            })?;
-    }
     let state = State::from_image(context, image)?;
-    if height == base_height {
-        base_account_count = state.accounts.get_count();
-        ids.push(if height == Height(0) {
-            SnapshotId::GENESIS
-        } else {
-            SnapshotId { height, digest }
-        });
+    let height = state.head.height;
+    if height.0.is_multiple_of(context.parameters.snapshot_interval_blocks) {
+        ids.push(SnapshotId { height, digest });
     }
-    let schedule =
-        SnapshotSchedule { base_account_count, ..SnapshotSchedule::from_ids(context, ids) };
+    let mut schedule = SnapshotSchedule::from_ids(context, ids);
+    schedule.prepared_switch_ms = find_imminent_switch(&state).unwrap_or_default();
     if !schedule.is_complete_at(height) {
         let detail = format!("its earlier snapshot ids do not fit height {height}");
         return Err(SnapshotError::InvalidState(detail));
@@ -390,14 +343,20 @@ impl ChunkHasher {
     }
 }
 
-impl Write for ChunkHasher {
+struct HashingWriter<W> {
+    writer: W,
+    hasher: ChunkHasher,
+}
+
+impl<W: Write> Write for HashingWriter<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.update(bytes);
-        Ok(bytes.len())
+        let length = self.writer.write(bytes)?;
+        self.hasher.update(&bytes[..length]);
+        Ok(length)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        self.writer.flush()
     }
 }
 
@@ -424,7 +383,7 @@ mod tests {
     fn local_snapshots_follow_the_load_and_change_no_header() {
         let chain = TestChain::new(&[1; 4], 1);
         for (transaction_count, expected) in
-            [(450, &[1024][..]), (3000, &[256, 512, 768, 1024, 1280])]
+            [(900, &[1024][..]), (6000, &[256, 512, 768, 1024, 1280])]
         {
             let mut state =
                 State::from_genesis(Arc::clone(&chain.context), &chain.genesis, None).unwrap();
@@ -439,8 +398,7 @@ mod tests {
                 if let Some(snapshot) = schedule.take_pending() {
                     let mut bytes = Vec::new();
                     heights.push(snapshot.write_to(&mut bytes).unwrap().height.0);
-                    (state, schedule) =
-                        read_snapshot(&chain.context, &bytes[..], |_| unreachable!()).unwrap();
+                    (state, schedule) = read_snapshot(&chain.context, &bytes[..]).unwrap();
                 }
             }
             assert_eq!(heights, expected);

@@ -98,21 +98,14 @@ pub(crate) struct State {
 }
 
 /// A [`State`] without its hash indexes. It shares its memory with the state that it came from.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StateImage {
     epoch: Epoch,
     configuration: Configuration,
     pub head: Head,
-    pub accounts: AccountsImage,
+    accounts: AccountsImage,
     bids: BidsImage,
     positions: PositionsImage,
-}
-
-impl StateImage {
-    /// Consumes the encoding of the fields before `accounts`.
-    pub fn skip_to_accounts(reader: &mut impl std::io::Read) -> std::io::Result<()> {
-        <(Epoch, Configuration, Head)>::deserialize_reader(reader).map(drop)
-    }
 }
 
 impl State {

@@ -5,15 +5,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::thread;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{ChainContext, Operation, PublicKey};
 
-use crate::collections::{map_tasks, select_thread_count};
 use crate::epochs::iter_removals;
 
-/// A longer batch is faster per key, but one unusable key has all of its keys checked singly.
-const MAX_BATCH_LENGTH: usize = 1 << 19;
+/// Up to this many keys are checked on the calling thread, and more on all cores.
+const MAX_SEQUENTIAL_KEYS: usize = 1 << 14;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct UnusableKeys(Arc<BTreeSet<PublicKey>>);
@@ -22,19 +22,31 @@ impl UnusableKeys {
     pub fn check_accounts(
         &mut self,
         context: &ChainContext,
-        mut keys: impl ExactSizeIterator<Item = PublicKey> + Send,
+        keys: impl Iterator<Item = PublicKey>,
     ) {
-        let thread_count = select_thread_count(keys.len());
-        let batch_count = keys.len().div_ceil(MAX_BATCH_LENGTH).next_multiple_of(thread_count);
-        let batch_length = keys.len().div_ceil(batch_count.max(1));
-        let batches = (0..batch_count).map(|_| Vec::from_iter(keys.by_ref().take(batch_length)));
-        let list_unusable_keys = |batch: Vec<PublicKey>| {
-            if context.scheme.passes_batch_key_check(&batch) {
-                return Vec::new();
-            }
-            batch.iter().copied().filter(|key| !context.scheme.is_usable_key(key)).collect()
+        let keys = Vec::from_iter(keys);
+        let list_unusable_keys = |keys: &[PublicKey]| {
+            Vec::from_iter(keys.iter().copied().filter(|key| !context.scheme.is_usable_key(key)))
         };
-        for key in map_tasks(thread_count, batches, list_unusable_keys).concat() {
+        let unusable_keys = match keys.len() <= MAX_SEQUENTIAL_KEYS {
+            true => list_unusable_keys(&keys),
+            false => thread::scope(|scope| {
+                let thread_count = thread::available_parallelism().map_or(1, usize::from);
+                let chunks = keys.chunks(keys.len().div_ceil(thread_count));
+                let start_thread = |chunk| {
+                    let list_keys = move || list_unusable_keys(chunk);
+                    thread::Builder::new().spawn_scoped(scope, list_keys).map_err(|_| chunk)
+                };
+                let threads = Vec::from_iter(chunks.map(start_thread));
+                let results = threads.into_iter().flat_map(|thread| match thread {
+                    Ok(thread) => thread.join().expect("a key check does not panic"),
+                    // A thread limit must not stop the execution of a block.
+                    Err(chunk) => list_unusable_keys(chunk),
+                });
+                results.collect()
+            }),
+        };
+        for key in unusable_keys {
             Arc::make_mut(&mut self.0).insert(key);
         }
     }

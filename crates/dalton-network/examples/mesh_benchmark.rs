@@ -54,7 +54,7 @@ fn start_endpoint(config: NetworkConfig, socket: UdpSocket, index: usize) -> (Ne
             handler_samples.lock().push(sample.map(|duration| duration.as_micros()));
         }
     };
-    (Network::start(config, socket, move |events| events.for_each(&handle_event)).unwrap(), samples)
+    (Network::start(config, socket, handle_event).unwrap(), samples)
 }
 
 fn generate_load(network: &Network, chunk_interval_ms: u64) {

@@ -17,8 +17,7 @@ use crate::queues::Request;
 use crate::routes::Routes;
 use crate::socket::{MAX_SOCKET_COUNT, Packet, SocketGroup};
 use crate::{
-    Frame, NetworkConfig, NetworkEvent, NetworkEvents, NetworkSender, RawInstant, ReceivedNotices,
-    TrafficCounters,
+    Frame, NetworkConfig, NetworkEvent, NetworkSender, RawInstant, ReceivedNotices, TrafficCounters,
 };
 
 /// After packets have arrived, the sockets are not polled for this long. A wake-up costs more CPU
@@ -33,8 +32,6 @@ const MAX_TURN_PACKET_COUNT: usize = 512;
 const MAX_TURN_TRANSMIT_COUNT: usize = 64;
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
-type EventHandler = Box<dyn FnMut(NetworkEvents) + Send>;
-
 pub(crate) struct EventLoop {
     transport: Transport,
     proof_relay: ProofRelay,
@@ -42,7 +39,7 @@ pub(crate) struct EventLoop {
     has_ipv6: bool,
     poll: Poll,
     sender: NetworkSender,
-    handle_events: EventHandler,
+    handle_event: Box<dyn FnMut(NetworkEvent) + Send>,
     /// The events of one turn are delivered together, so that their consumer wakes once.
     events: Vec<NetworkEvent>,
     addresses: Vec<Vec<PeerAddress>>,
@@ -63,7 +60,7 @@ impl EventLoop {
         config: NetworkConfig,
         transport_config: TransportConfig,
         socket: UdpSocket,
-        handle_events: EventHandler,
+        handle_event: Box<dyn FnMut(NetworkEvent) + Send>,
     ) -> io::Result<Self> {
         let (poll, now) = (Poll::new()?, Instant::now());
         Ok(Self {
@@ -73,7 +70,7 @@ impl EventLoop {
             sockets: SocketGroup::new(socket, poll.registry())?,
             sender: NetworkSender::new(Waker::new(poll.registry(), Token(MAX_SOCKET_COUNT))?),
             poll,
-            handle_events,
+            handle_event,
             events: Vec::new(),
             addresses: (0..MAX_VALIDATOR_COUNT).map(|_| Vec::new()).collect(),
             peers_by_address: HashMap::new(),
@@ -104,11 +101,10 @@ impl EventLoop {
             next_receive_at = (packet_count > 0).then_some(now + RECEIVE_INTERVAL);
             // Packets come first, so that a pause of this process is not taken for silence.
             self.transport.handle_timeout(now);
+            self.deliver_events(now, raw_now);
             if now >= self.next_status_at {
-                self.collect_events(now, raw_now);
                 self.report_statuses(now);
             }
-            self.deliver_events(now, raw_now);
         }
         self.send_packets(&mut buffer, usize::MAX);
         self.transport.close_connections(Instant::now());
@@ -143,8 +139,9 @@ impl EventLoop {
         for request in self.sender.take_requests() {
             let transport = &mut self.transport;
             match request {
-                Request::Send(peers, priority, payload) => transport
-                    .multicast_frame(now, peers, priority, payload)
+                Request::Send(peers, priority, payload) => peers
+                    .iter_indexes()
+                    .try_for_each(|peer| transport.send_frame(now, peer, priority, payload.clone()))
                     .expect("NetworkSender has checked the length"),
                 Request::Disconnect(peers) => {
                     peers.iter_indexes().for_each(|peer| transport.disconnect_peer(now, peer));
@@ -215,7 +212,7 @@ impl EventLoop {
             }
             Some(RelayOutput::Proof(encoding)) => {
                 if let Ok(proof) = dalton_types::decode(&encoding) {
-                    self.events.push(NetworkEvent::ConfigurationProof(Box::new(proof)));
+                    (self.handle_event)(NetworkEvent::ConfigurationProof(Box::new(proof)));
                 }
             }
             None => self.send_relay_requests(),
@@ -235,9 +232,7 @@ impl EventLoop {
 
     fn deliver_events(&mut self, now: Instant, received_at: RawInstant) {
         self.collect_events(now, received_at);
-        if !self.events.is_empty() {
-            (self.handle_events)(self.events.drain(..));
-        }
+        self.events.drain(..).for_each(&mut self.handle_event);
     }
 
     fn collect_events(&mut self, now: Instant, received_at: RawInstant) {
@@ -348,7 +343,7 @@ impl EventLoop {
             (self.next_warning_at, self.unreachable_peers) =
                 (now + WARNING_INTERVAL, disconnected_peers);
         }
-        self.events.push(NetworkEvent::LinkStatuses(statuses));
+        (self.handle_event)(NetworkEvent::LinkStatuses(statuses));
     }
 
     fn log_warnings(&mut self) {

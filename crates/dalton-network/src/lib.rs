@@ -36,7 +36,7 @@ pub use probe::{ProbeError, probe_peer};
 pub use queues::NetworkSender;
 use queues::Request;
 pub use raw_instant::RawInstant;
-pub use socket::{MAX_SOCKET_COUNT, bind_shared_tcp_listener, bind_tcp_listener, bind_udp_socket};
+pub use socket::{MAX_SOCKET_COUNT, bind_tcp_listener, bind_udp_socket};
 pub use traffic::TrafficCounters;
 
 #[derive(Debug)]
@@ -51,9 +51,6 @@ pub enum NetworkEvent {
     ConfigurationProof(Box<ConfigurationProof>),
 }
 
-/// The events of one turn of the I/O thread, in order.
-pub type NetworkEvents<'a> = std::vec::Drain<'a, NetworkEvent>;
-
 type ReceivedNotices = Arc<parking_lot::Mutex<BTreeMap<ValidatorIndex, RetirementNotice>>>;
 
 /// Owns the I/O thread. Dropping it closes every socket and joins the thread.
@@ -67,12 +64,12 @@ pub struct Network {
 impl Network {
     /// Starts to accept and to dial on `socket`.
     ///
-    /// `handle_events` runs on the I/O thread, so it must not block. It may call a
+    /// `handle_event` runs on the I/O thread, so it must not block. It may call a
     /// [`NetworkSender`]. To apply backpressure, it keeps each frame's [`InboundPermit`].
     pub fn start(
         config: NetworkConfig,
         socket: UdpSocket,
-        handle_events: impl FnMut(NetworkEvents) + Send + 'static,
+        handle_event: impl FnMut(NetworkEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
         let route_builder = routes::RouteBuilder::new(&config)?;
         let routes = route_builder.build_routes(&config.context.validators, &config.addresses)?;
@@ -85,7 +82,7 @@ impl Network {
         };
         let initialize_thread = config.initialize_thread;
         let event_loop =
-            event_loop::EventLoop::new(config, transport_config, socket, Box::new(handle_events))?;
+            event_loop::EventLoop::new(config, transport_config, socket, Box::new(handle_event))?;
         let (sender, received_notices) =
             (event_loop.get_sender(), event_loop.received_notices.clone());
         sender.push_request(Request::SetRoutes(routes));

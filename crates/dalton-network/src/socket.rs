@@ -232,17 +232,7 @@ pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
 
 /// Acts as [`TcpListener::bind`], but `[::]` always includes IPv4.
 pub fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    start_listening(create_socket(address, Type::STREAM)?, address)
-}
-
-/// Acts as [`bind_tcp_listener`]. The kernel spreads connections over all such listeners of an address.
-pub fn bind_shared_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address, Type::STREAM)?;
-    socket.set_reuse_port(true)?;
-    start_listening(socket, address)
-}
-
-fn start_listening(socket: Socket, address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
     // The kernel limits the backlog to `net.core.somaxconn`.

@@ -1,6 +1,4 @@
-//! The machine's clocks.
-
-mod close_timer;
+//! The machine's clocks, and the thread that reads them at each close.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -8,10 +6,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use dalton_network::RawInstant;
 use dalton_types::{ClockReading, MonotonicTime, SourceTime};
+use dalton_validator::{Event, count_retry_periods};
 
-pub(crate) use self::close_timer::CloseTimer;
-use crate::SourceClockEmulation;
 use crate::clock_error_bound::read_cached_error_bound_ns;
+use crate::inbox::Inbox;
+use crate::mailbox::{Mailbox, Poll};
+use crate::threads::{ThreadGroup, ThreadPriority};
+use crate::{NodeError, SourceClockEmulation};
 
 /// A longer gap between the reads of the two clocks means that the thread was preempted.
 const MAX_READ_GAP: Duration = Duration::from_micros(50);
@@ -50,10 +51,10 @@ impl NodeClock {
         self.create_reading(instant, system_time)
     }
 
-    /// Returns a function that gives what the clocks showed at an instant shortly before this call.
-    pub(crate) fn create_reading_converter(&self) -> impl Fn(RawInstant) -> ClockReading {
+    /// Returns what the clocks showed at `instant`, in the recent past.
+    pub(crate) fn get_reading_at(&self, instant: RawInstant) -> ClockReading {
         let (now, system_time) = read_host_clocks();
-        move |instant| self.create_reading(instant.min(now), system_time - (now - instant))
+        self.create_reading(instant.min(now), system_time - (now - instant))
     }
 
     /// Returns when a thread that waits for `deadline` must wake and read the clock again.
@@ -117,9 +118,106 @@ fn read_host_clocks() -> (RawInstant, SystemTime) {
     }
 }
 
+/// When the close thread reads the clock.
+#[derive(Default)]
+struct CloseDeadlines {
+    next_deadline: Option<MonotonicTime>,
+    interval: Duration,
+    last_read_at: MonotonicTime,
+}
+
+impl CloseDeadlines {
+    /// No reading is used while voting pauses, so a past deadline is due again once it resumes.
+    fn set_deadline(&mut self, deadline: Option<MonotonicTime>) {
+        if std::mem::replace(&mut self.next_deadline, deadline).is_none() {
+            self.last_read_at = MonotonicTime(0);
+        }
+    }
+
+    /// Returns the first deadline after the last reading. A deadline repeats at a divisor of the block
+    /// interval, so that a protocol thread with a longer backlog than that still misses no regular close.
+    fn find_deadline(&mut self) -> Option<MonotonicTime> {
+        let deadline = self.next_deadline.as_mut()?;
+        if *deadline <= self.last_read_at {
+            let interval_ns = self.interval.as_nanos() as u64;
+            deadline.0 += (self.last_read_at.0 - deadline.0 + 1).next_multiple_of(interval_ns);
+        }
+        Some(*deadline)
+    }
+}
+
+/// Arms the close thread. That thread does nothing else, so that no other work can delay the clock
+/// reading that the validator signs.
+pub(crate) struct CloseTimer {
+    mailbox: Arc<Mailbox<CloseDeadlines>>,
+    armed_deadline: Option<MonotonicTime>,
+}
+
+impl CloseTimer {
+    pub fn start(
+        threads: &mut ThreadGroup,
+        clock: &NodeClock,
+        inbox: Inbox,
+    ) -> Result<Self, NodeError> {
+        let timer = Self { mailbox: threads.create_mailbox(), armed_deadline: None };
+        let (mailbox, clock) = (timer.mailbox.clone(), clock.clone());
+        threads.spawn_thread("close", ThreadPriority::RealTime, move || {
+            let poll_deadline = |deadlines: &mut CloseDeadlines| {
+                let reading = clock.read_clocks();
+                match deadlines.find_deadline() {
+                    Some(deadline) if deadline <= reading.monotonic => {
+                        deadlines.last_read_at = reading.monotonic;
+                        Poll::Ready(reading)
+                    }
+                    deadline => Poll::Pending(deadline.map(|due| clock.get_wake_time(due))),
+                }
+            };
+            while let Some(reading) = mailbox.wait_for_work(poll_deadline) {
+                inbox.push_event(Event::Close(reading), None);
+            }
+            Ok(())
+        })?;
+        Ok(timer)
+    }
+
+    pub fn set_deadline(&mut self, deadline: Option<MonotonicTime>, interval_ms: u64) {
+        if std::mem::replace(&mut self.armed_deadline, deadline) != deadline {
+            self.mailbox.update_state(|deadlines| {
+                deadlines.set_deadline(deadline);
+                deadlines.interval =
+                    Duration::from_millis(interval_ms) / count_retry_periods(interval_ms) as u32;
+            });
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_close_deadline_repeats_until_it_is_replaced() {
+        let mut deadlines = CloseDeadlines {
+            next_deadline: Some(MonotonicTime(1000)),
+            interval: Duration::from_nanos(150),
+            last_read_at: MonotonicTime(0),
+        };
+        for (read_ns, expected_ns) in [(999, 1000), (1000, 1150), (1151, 1300), (1600, 1750)] {
+            deadlines.last_read_at = MonotonicTime(read_ns);
+            assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
+        }
+    }
+
+    #[test]
+    fn a_past_close_deadline_is_due_once_when_voting_resumes() {
+        let interval = Duration::from_nanos(150);
+        let mut deadlines = CloseDeadlines { interval, ..Default::default() };
+        for expected_ns in [1000, 1750] {
+            deadlines.last_read_at = MonotonicTime(1630);
+            deadlines.set_deadline(Some(MonotonicTime(1000)));
+            assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
+        }
+    }
 
     #[test]
     fn a_converted_deadline_is_never_early_under_drift() {

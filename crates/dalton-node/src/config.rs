@@ -137,23 +137,6 @@ fn get_default_verify_all_signatures() -> bool {
     true
 }
 
-impl PruningConfig {
-    pub(crate) fn check_ranges(&self) -> Result<(), ConfigError> {
-        check_range(
-            "required_archive_count",
-            self.required_archive_count,
-            1.0,
-            dalton_types::MAX_ARCHIVE_COUNT as f64,
-        )?;
-        check_range(
-            "retained_history_seconds",
-            self.retained_history_seconds,
-            150.0,
-            u32::MAX.into(),
-        )
-    }
-}
-
 impl Default for PruningConfig {
     fn default() -> Self {
         Self { required_archive_count: 2, retained_history_seconds: 600 }
@@ -300,7 +283,18 @@ impl NodeConfig {
         if let Some(thread_count) = limits.verification_thread_count {
             check_range("verification_thread_count", thread_count, 1.0, 256.0)?;
         }
-        self.pruning.check_ranges()?;
+        check_range(
+            "required_archive_count",
+            self.pruning.required_archive_count,
+            1.0,
+            dalton_types::MAX_ARCHIVE_COUNT as f64,
+        )?;
+        check_range(
+            "retained_history_seconds",
+            self.pruning.retained_history_seconds,
+            150.0,
+            u32::MAX.into(),
+        )?;
         let Some(emulation) = &self.emulation else { return Ok(()) };
         check_range("extra_fsync_latency_ms", emulation.extra_fsync_latency_ms, 0.0, 60_000.0)?;
         emulation.source_clock.check_ranges()

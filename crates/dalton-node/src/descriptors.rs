@@ -5,7 +5,7 @@ use dalton_admission::EXTRA_DESCRIPTOR_COUNT;
 use dalton_network::MAX_SOCKET_COUNT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{GatewayConfig, Limits, NodeError, operator_port};
+use crate::{Limits, NodeError, operator_port};
 
 /// For files, runtimes and requests to an object store.
 const BASE_DESCRIPTOR_COUNT: usize = 224;
@@ -13,10 +13,6 @@ const BASE_DESCRIPTOR_COUNT: usize = 224;
 const DESCRIPTORS_PER_PEER: usize = 4;
 /// An archive node's query connection and stream.
 const ARCHIVE_DESCRIPTORS_PER_VALIDATOR: usize = 2;
-/// A gateway's two connections for submissions, one for queries, and a stream.
-const GATEWAY_DESCRIPTORS_PER_VALIDATOR: usize = 4;
-/// The two listeners and three runtimes of one of a gateway's servers.
-const DESCRIPTORS_PER_SERVER: usize = 2 * EXTRA_DESCRIPTOR_COUNT + 16;
 /// The client, HTTP and operator ports.
 const LISTENER_COUNT: usize = 3;
 const MIN_CONNECTION_COUNT: usize = 16;
@@ -25,7 +21,7 @@ const MIN_CONNECTION_COUNT: usize = 16;
 pub struct ConnectionLimits {
     pub client_count: usize,
     pub http_count: usize,
-    /// The sockets that this node opens to validators, and the descriptors of a gateway's servers.
+    /// The sockets that this node opens to validators.
     validator_socket_count: usize,
 }
 
@@ -43,20 +39,6 @@ impl ConnectionLimits {
             client_count: count_per_port,
             http_count: count_per_port * usize::from(has_http),
             validator_socket_count: ARCHIVE_DESCRIPTORS_PER_VALIDATOR * validator_count,
-        }
-    }
-
-    pub fn for_gateway(
-        config: &GatewayConfig,
-        server_count: usize,
-        validator_count: usize,
-    ) -> Self {
-        let has_http = config.http_listen_address.is_some();
-        Self {
-            client_count: config.max_client_connections as usize,
-            http_count: config.max_http_connections as usize * usize::from(has_http),
-            validator_socket_count: GATEWAY_DESCRIPTORS_PER_VALIDATOR * validator_count
-                + DESCRIPTORS_PER_SERVER * server_count,
         }
     }
 

@@ -26,7 +26,6 @@ use crate::send_buffer::SendBuffer;
 use crate::state_writer::StateWriter;
 use crate::sync::SyncInbox;
 use crate::throttle::LogThrottle;
-use crate::upgrade::ProcessHandover;
 use crate::verification::Verification;
 use crate::{NodeClock, NodeError};
 
@@ -103,7 +102,7 @@ impl Driver {
         let validator = self.machine.get_validator();
         let height = validator.get_ledger().get_height();
         tracing::info!(%release, %height, "the chain requires another release");
-        let handover = Some(Box::new(ProcessHandover::from_validator(validator)));
+        let handover = Some(Box::new(validator.create_handover()));
         // The process is replaced or exits next, and freeing the ledger would delay that.
         std::mem::forget(self.machine);
         NodeError::ReleaseRequired { release, handover }

@@ -68,17 +68,12 @@ pub enum NodeError {
         "the chain has switched to release {release}, and this binary is release {}",
         crate::get_running_release()
     )]
-    ReleaseRequired { release: Release, handover: Option<Box<crate::upgrade::ProcessHandover>> },
+    ReleaseRequired { release: Release, handover: Option<Box<dalton_validator::Handover>> },
     #[error(
         "the store holds block {0}, but an approved chain recovery has discarded it, or retired keys \
          signed it; keep the store as evidence and for its earlier blocks, and start on an empty one"
     )]
     DiscardedArchiveBlock(dalton_types::Height),
-    #[error(
-        "the data directory holds block {0}, but an approved chain recovery has discarded it, or \
-         retired keys signed it; keep the directory as evidence, and start on an empty one"
-    )]
-    DiscardedGatewayBlock(dalton_types::Height),
     #[error(transparent)]
     Upgrade(#[from] crate::UpgradeError),
     #[error(transparent)]

@@ -25,8 +25,8 @@ const MAX_QUEUED_EVENTS_PER_PEER: usize = 4;
 /// votes would fall ever further behind them while rounds are slow.
 const MAX_QUEUED_REPAIRS_PER_PEER: usize = 128;
 /// After a round with a deferrable message, the next round starts within this time, and until then
-/// such messages do not wake the thread. A wake-up costs as much as ten chunks.
-const MAX_DEFERRAL: Duration = Duration::from_millis(4);
+/// such messages do not wake the thread.
+const MAX_DEFERRAL: Duration = Duration::from_millis(2);
 /// Refused bids are unverified, so they can name any number of auctions. Further ones count as unknown.
 const MAX_REFUSED_AUCTIONS: usize = 256;
 /// A bid that arrives by the safe lead and waits at most this long still counts as timely.
@@ -158,17 +158,9 @@ impl Inbox {
     }
 
     pub fn push_event(&self, event: Event, permit: Option<InboundPermit>) {
-        self.push_events([(event, permit)]);
-    }
-
-    /// Takes the lock once, and wakes the protocol thread at most once.
-    pub fn push_events(&self, events: impl IntoIterator<Item = QueuedEvent>) {
         self.0.update_and_wake_if(|state| {
-            let mut should_wake = false;
-            for event in events {
-                should_wake |= state.next_round_at.is_none() || !is_deferrable(&event.0);
-                state.push_event(event);
-            }
+            let should_wake = state.next_round_at.is_none() || !is_deferrable(&event);
+            state.push_event((event, permit));
             should_wake
         });
     }

@@ -136,7 +136,7 @@ impl Node {
         }
         let source = credentials.create_ledger_source(config, &storage);
         let ledger;
-        (ledger, recovered.recent_blocks) = source.inherit_or_recover_ledger()?;
+        (ledger, recovered.recent_blocks) = source.recover_ledger()?;
         // Until the new configuration commits a block, no connected peer need hold its proof.
         if let Some(last_record) = recovered.recent_blocks.last() {
             membership.append_proof(last_record, ledger.get_context());
@@ -239,7 +239,6 @@ impl Node {
             recent_blocks: recent_blocks.clone(),
             snapshots: storage.get_snapshot_store(),
             reader: storage.get_reader(),
-            gateway: None,
         };
         let gateway_config = dalton_http::GatewayConfig {
             genesis: genesis.clone(),

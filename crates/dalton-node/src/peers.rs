@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dalton_client::SharedConfigurations;
-use dalton_network::{NetworkEvent, NetworkEvents, NetworkSender};
+use dalton_network::{NetworkEvent, NetworkSender};
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 use dalton_validator::{Event, PeerMessage};
 
@@ -41,47 +41,34 @@ pub fn create_event_handler(
     sync_inbox: SyncInbox,
     prunable_ranges: PrunableRanges,
     configurations: SharedConfigurations,
-) -> impl FnMut(NetworkEvents) + Send + use<> {
+) -> impl FnMut(NetworkEvent) + Send + use<> {
     let mut throttles = vec![LogThrottle::default(); MAX_VALIDATOR_COUNT];
-    let mut decoded = Vec::new();
-    move |events| {
-        let get_reading_at = clock.create_reading_converter();
-        for event in events {
-            match event {
-                NetworkEvent::Connected(peer) => decoded.push((Event::PeerConnected(peer), None)),
-                NetworkEvent::Disconnected(peer) => {
-                    decoded.push((Event::PeerDisconnected(peer), None))
-                }
-                NetworkEvent::LinkStatuses(statuses) => inbox.push_link_statuses(statuses),
-                NetworkEvent::ConfigurationProof(proof) => {
-                    if let Err(error) = configurations.append_proofs(&[*proof]) {
-                        tracing::debug!(%error, "ignoring a relayed configuration proof");
-                    }
-                }
-                NetworkEvent::Frame(frame) => match dalton_types::decode(&frame.payload) {
-                    Ok(PeerMessage::Sync(message)) => {
-                        sync_inbox.push_message(frame.sender, message, frame.permit)
-                    }
-                    Ok(PeerMessage::PrunableRange(range)) => {
-                        prunable_ranges.set_range(frame.sender, range)
-                    }
-                    Ok(message) => {
-                        let received_at = get_reading_at(frame.received_at);
-                        let event = Event::Message { sender: frame.sender, message, received_at };
-                        decoded.push((event, Some(frame.permit)));
-                    }
-                    Err(error) => {
-                        frame.permit.pause_reads(MALFORMED_BYTE_PAUSE * frame.payload.len() as u32);
-                        if let Some(frame_count) =
-                            throttles[frame.sender.to_usize()].record_occurrence()
-                        {
-                            let peer = frame.sender;
-                            tracing::warn!(%peer, frame_count, %error, "dropped malformed peer frames");
-                        }
-                    }
-                },
+    move |event| match event {
+        NetworkEvent::Connected(peer) => inbox.push_event(Event::PeerConnected(peer), None),
+        NetworkEvent::Disconnected(peer) => inbox.push_event(Event::PeerDisconnected(peer), None),
+        NetworkEvent::LinkStatuses(statuses) => inbox.push_link_statuses(statuses),
+        NetworkEvent::ConfigurationProof(proof) => {
+            if let Err(error) = configurations.append_proofs(&[*proof]) {
+                tracing::debug!(%error, "ignoring a relayed configuration proof");
             }
         }
-        inbox.push_events(decoded.drain(..));
+        NetworkEvent::Frame(frame) => match dalton_types::decode(&frame.payload) {
+            Ok(PeerMessage::Sync(message)) => {
+                sync_inbox.push_message(frame.sender, message, frame.permit)
+            }
+            Ok(PeerMessage::PrunableRange(range)) => prunable_ranges.set_range(frame.sender, range),
+            Ok(message) => {
+                let received_at = clock.get_reading_at(frame.received_at);
+                let event = Event::Message { sender: frame.sender, message, received_at };
+                inbox.push_event(event, Some(frame.permit));
+            }
+            Err(error) => {
+                frame.permit.pause_reads(MALFORMED_BYTE_PAUSE * frame.payload.len() as u32);
+                if let Some(frame_count) = throttles[frame.sender.to_usize()].record_occurrence() {
+                    let peer = frame.sender;
+                    tracing::warn!(%peer, frame_count, %error, "dropped malformed peer frames");
+                }
+            }
+        },
     }
 }

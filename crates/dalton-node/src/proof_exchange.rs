@@ -108,9 +108,7 @@ impl ProofExchange<'_> {
         let socket = socket.map_err(describe_system_error("listen on peer_listen_address"))?;
         let (sender, receiver) = mpsc::channel();
         let config = NetworkConfig::new(context, self.private_key.clone(), addresses);
-        let network = Network::start(config, socket, move |events| {
-            events.for_each(|event| drop(sender.send(event)))
-        })?;
+        let network = Network::start(config, socket, move |event| drop(sender.send(event)))?;
         let deadline = Instant::now() + EXCHANGE_TIMEOUT;
         let receive_event =
             move || receiver.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok();

@@ -204,16 +204,12 @@ impl Worker {
         let (pruned_height, last_height) =
             (self.reader.get_pruned_height(), self.reader.get_last_height());
         let gaps = self.reader.list_gaps(last_height);
+        let history_start = get_history_start(&gaps);
         let copy_count = self.config.required_archive_count as usize;
         let archived_height =
             find_archived_height(&confirmations.archives, copy_count, confirmations.now_ms);
         let covered_height = confirmations.find_covered_height(copy_count, &gaps);
-        let unneeded_height = find_unneeded_height(
-            &self.reader,
-            &self.snapshots,
-            self.config,
-            self.recent_window_ms,
-        )?;
+        let unneeded_height = self.find_unneeded_height(history_start, last_height)?;
         let prunable_height = archived_height.min(unneeded_height);
         self.prunable_block_count
             .store(prunable_height.0.saturating_sub(pruned_height.0), Ordering::Relaxed);
@@ -280,38 +276,36 @@ impl Worker {
             }
         }
     }
-}
 
-/// Returns the height through which this node and its peers need no block, or 0.
-pub fn find_unneeded_height(
-    reader: &BlockReader,
-    snapshots: &SnapshotStore,
-    config: PruningConfig,
-    recent_window_ms: u64,
-) -> Result<Height, StorageError> {
-    let last_height = reader.get_last_height();
-    let history_start = get_history_start(&reader.list_gaps(last_height));
-    // A restart falls back to any snapshot from which the stored blocks reach the last one.
-    let mut snapshot_heights = snapshots.list_heights()?.into_iter();
-    let Some(snapshot_height) = snapshot_heights.find(|&height| height >= history_start) else {
-        return Ok(Height(0));
-    };
-    // A peer with an empty disk needs a snapshot that a header certifies, or else every block.
-    let last_record = reader.read_record(last_height)?;
-    if last_record.is_none_or(|record| record.header.snapshot.height < snapshot_height) {
-        return Ok(Height(0));
+    /// Returns the height through which this validator and its peers need no block, or 0.
+    fn find_unneeded_height(
+        &self,
+        history_start: Height,
+        last_height: Height,
+    ) -> Result<Height, StorageError> {
+        // A restart falls back to any snapshot from which the stored blocks reach the last one.
+        let mut snapshot_heights = self.snapshots.list_heights()?.into_iter();
+        let Some(snapshot_height) = snapshot_heights.find(|&height| height >= history_start) else {
+            return Ok(Height(0));
+        };
+        // A peer with an empty disk needs a snapshot that a header certifies, or else every block.
+        let last_record = self.reader.read_record(last_height)?;
+        if last_record.is_none_or(|record| record.header.snapshot.height < snapshot_height) {
+            return Ok(Height(0));
+        }
+        let snapshot_time_ms = self.reader.read_time_ms(snapshot_height)?;
+        let Some((snapshot_time_ms, last_time_ms)) =
+            snapshot_time_ms.zip(self.reader.read_time_ms(last_height)?)
+        else {
+            return Ok(Height(0));
+        };
+        let retained_ms = 1000 * u64::from(self.config.retained_history_seconds);
+        let start_ms = snapshot_time_ms
+            .subtract_ms(self.recent_window_ms)
+            .min(last_time_ms.subtract_ms(retained_ms));
+        // The last block before `start_ms` stays: it proves that the later ones are complete.
+        Ok(self.reader.find_height_before(start_ms)?.unwrap_or_default().subtract_blocks(1))
     }
-    let snapshot_time_ms = reader.read_time_ms(snapshot_height)?;
-    let Some((snapshot_time_ms, last_time_ms)) =
-        snapshot_time_ms.zip(reader.read_time_ms(last_height)?)
-    else {
-        return Ok(Height(0));
-    };
-    let retained_ms = 1000 * u64::from(config.retained_history_seconds);
-    let start_ms =
-        snapshot_time_ms.subtract_ms(recent_window_ms).min(last_time_ms.subtract_ms(retained_ms));
-    // The last block before `start_ms` stays: it proves that the later ones are complete.
-    Ok(reader.find_height_before(start_ms)?.unwrap_or_default().subtract_blocks(1))
 }
 
 struct Confirmations {

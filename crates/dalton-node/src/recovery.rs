@@ -3,15 +3,14 @@
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
-use std::{fs, io, thread};
+use std::{fs, thread};
 
 use dalton_clock::Calibration;
-use dalton_ledger::{Ledger, SnapshotError};
+use dalton_ledger::Ledger;
 use dalton_storage::{BlockReader, SnapshotStore, Storage};
 use dalton_types::{BlockRecord, ChainContext, Genesis, Height};
 
 use crate::NodeError;
-use crate::upgrade::take_inherited_snapshot;
 
 /// Reading and decoding a block takes several times as long as executing it.
 const REPLAY_READER_COUNT: usize = 4;
@@ -25,24 +24,6 @@ pub struct LedgerSource {
 }
 
 impl LedgerSource {
-    /// Acts as [`Self::recover_ledger`], but prefers the ledger of the previous release.
-    pub fn inherit_or_recover_ledger(&self) -> Result<(Ledger, Vec<BlockRecord>), NodeError> {
-        let (start, height) = (Instant::now(), self.reader.get_last_height());
-        let interval_blocks = self.genesis_context.parameters.snapshot_interval_blocks;
-        // Only a replay can take a scheduled snapshot again whose write the switch interrupted.
-        let snapshot_height = self.snapshots.list_heights()?.pop().unwrap_or_default();
-        if let Some(file) = take_inherited_snapshot()
-            && snapshot_height.0 >= height.0 - height.0 % interval_blocks
-            && let Some(ledger) = self.load_inherited_ledger(file)
-            && ledger.get_height() == height
-            && let Some(recent_blocks) = self.reader.read_recent_blocks(height)?
-        {
-            tracing::info!(%height, duration = ?start.elapsed(), "inherited the ledger");
-            return Ok((ledger, recent_blocks));
-        }
-        self.recover_ledger()
-    }
-
     /// Returns the ledger at the last block before the first gap above the newest usable snapshot,
     /// and the recent blocks that consensus needs there.
     pub fn recover_ledger(&self) -> Result<(Ledger, Vec<BlockRecord>), NodeError> {
@@ -62,12 +43,6 @@ impl LedgerSource {
         self.recover_ledger()
     }
 
-    fn load_inherited_ledger(&self, file: fs::File) -> Option<Ledger> {
-        Ledger::from_snapshot(self.genesis_context.clone(), file)
-            .inspect_err(|error| tracing::error!(%error, "ignoring the inherited ledger"))
-            .ok()
-    }
-
     /// Deletes a damaged snapshot: replaying more blocks gives the same state, and writes it again.
     fn load_ledger(&self, height: Height) -> Result<Option<Ledger>, NodeError> {
         let context = self.genesis_context.clone();
@@ -75,28 +50,17 @@ impl LedgerSource {
             let table_file = self.account_table_file.as_ref();
             return load_genesis_ledger(context, &self.genesis, table_file).map(Some);
         }
-        let stream_snapshot =
-            |height| self.snapshots.stream_snapshot(height).map_err(io::Error::other);
-        let load_snapshot =
-            || Ledger::from_increment(context, stream_snapshot(height)?, stream_snapshot);
-        let error = match load_snapshot() {
-            Ok(ledger) => return Ok(Some(ledger)),
-            Err(error) => error,
-        };
-        let failed_height = match error {
-            SnapshotError::UnusableBase { height, .. } => height,
-            _ => height,
-        };
-        match self.snapshots.open_snapshot(failed_height) {
-            Ok(_) => tracing::error!(%height, %error, "skipping a snapshot"),
+        match self.snapshots.open_snapshot(height) {
+            Ok(reader) => Ok(Ledger::from_snapshot(context, reader)
+                .inspect_err(|error| tracing::error!(%height, %error, "skipping a snapshot"))
+                .ok()),
             Err(error) if error.is_damage() => {
                 tracing::error!(%height, %error, "deleting a damaged snapshot");
                 self.snapshots.delete_snapshot(height)?;
-                self.snapshots.delete_snapshot(failed_height)?;
+                Ok(None)
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => Err(error.into()),
         }
-        Ok(None)
     }
 
     fn replay_blocks(&self, ledger: &mut Ledger) -> Result<(), NodeError> {

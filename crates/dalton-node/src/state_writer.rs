@@ -68,24 +68,13 @@ fn write_snapshot(
     interval_blocks: u64,
 ) -> Result<(), StorageError> {
     let (height, start) = (snapshot.get_height(), Instant::now());
-    let get_base_height = |Height(height)| Height(height - height % interval_blocks);
-    let base_height = get_base_height(height);
-    if height == base_height {
-        // The execution of a later block needs the id, and must not depend on the disk's speed.
-        snapshot.get_id();
-    }
-    let has_base = height != base_height && store.list_heights()?.contains(&base_height);
-    let result = store.write_snapshot(height, |writer| match has_base {
-        true => snapshot.write_increment(writer),
-        false => snapshot.write_unhashed(writer),
-    });
-    match result {
-        Ok(()) => {
+    match store.write_snapshot(height, |writer| snapshot.write_to(writer)) {
+        Ok(_) => {
             tracing::info!(%height, duration = ?start.elapsed(), "wrote a snapshot");
-            // The previous scheduled snapshot stays, in case the base of the local ones is damaged.
-            let limit =
-                get_base_height(height.subtract_blocks(RETAINED_SPAN_BLOCKS.max(interval_blocks)));
-            store.prune_snapshots(|height| height >= limit && height == get_base_height(height))?;
+            // Local snapshots must not displace a scheduled one that a peer may be downloading.
+            let Height(limit) =
+                height.subtract_blocks(RETAINED_SPAN_BLOCKS.max(interval_blocks * 3 / 4));
+            store.prune_snapshots(Height(limit - limit % interval_blocks))?;
         }
         // The node is stopping, or the storage reports its own failure.
         Err(StorageError::Closed) => {}

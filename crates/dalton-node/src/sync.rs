@@ -154,7 +154,7 @@ impl Host for NodeHost {
     }
 
     fn store_snapshot(&mut self, height: Height, chunks: Vec<Bytes>) {
-        let result = self.source.snapshots.write_urgent_snapshot(height, |writer| {
+        let result = self.source.snapshots.write_snapshot(height, |writer| {
             chunks.into_iter().try_for_each(|chunk| writer.write_all(&chunk))
         });
         match result {

@@ -4,7 +4,6 @@ use std::io;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -169,12 +168,8 @@ fn increase_nice_value(increment: i32) {
 }
 
 fn request_timer_priority(name: &str) {
-    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
-
     let result = set_real_time_priority(TIMER_PRIORITY);
-    if let Err(error) = result.or_else(|_| set_real_time_priority(VOTE_PRIORITY))
-        && !HAS_WARNED.swap(true, Ordering::Relaxed)
-    {
+    if let Err(error) = result.or_else(|_| set_real_time_priority(VOTE_PRIORITY)) {
         tracing::warn!(
             thread = name,
             %error,

@@ -11,6 +11,8 @@
 
 use std::cell::LazyCell;
 
+use chacha20poly1305::aead::{Aead, Payload};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use commonware_cryptography::bls12381::primitives::variant::MinPk;
 use commonware_cryptography::bls12381::tle;
 pub use dalton_types::MAX_TIMELOCKED_KEYS_PER_BIDDER;
@@ -21,7 +23,6 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
-use crate::cipher::{NONCE_BYTES, TAG_BYTES, decrypt_message, encrypt_message};
 use crate::keys::{TIMELOCK_NAMESPACE, decode_value, encode_array, get_identity};
 
 pub const BID_PLAINTEXT_BYTES: usize = 32;
@@ -29,6 +30,8 @@ pub const SEALED_BID_BYTES: usize =
     TIMELOCKED_KEY_BYTES + NONCE_BYTES + BID_PLAINTEXT_BYTES + TAG_BYTES;
 
 const TIMELOCKED_KEY_BYTES: usize = 112;
+const NONCE_BYTES: usize = 24;
+const TAG_BYTES: usize = 16;
 
 pub type BidPlaintext = [u8; BID_PLAINTEXT_BYTES];
 
@@ -46,7 +49,7 @@ pub struct BidSealer {
     auction_id: AuctionId,
     bidder: PublicKey,
     timelocked_key: [u8; TIMELOCKED_KEY_BYTES],
-    bid_key: Zeroizing<[u8; 32]>,
+    cipher: XChaCha20Poly1305,
 }
 
 impl BidSealer {
@@ -73,14 +76,8 @@ impl BidSealer {
             auction_id,
             bidder: bidder.get_account(),
             timelocked_key: encode_array(&ciphertext.map_err(|_| create_error())?),
-            bid_key,
+            cipher: XChaCha20Poly1305::new((&*bid_key).into()),
         })
-    }
-
-    /// Lets `bidder` use the same bid key, so that a test can seal a large book with one pairing.
-    #[cfg(feature = "testing")]
-    pub fn share_key(&self, bidder: PublicKey) -> Self {
-        Self { bidder, bid_key: self.bid_key.clone(), ..*self }
     }
 
     /// Returns a payload of [`SEALED_BID_BYTES`].
@@ -97,7 +94,8 @@ impl BidSealer {
         nonce: [u8; NONCE_BYTES],
     ) -> Vec<u8> {
         let aad = &encode_binding(self.chain_id, self.auction_id, &self.bidder, bid_id, version);
-        let ciphertext = encrypt_message(&self.bid_key, &nonce, aad, plaintext);
+        let ciphertext = self.cipher.encrypt((&nonce).into(), Payload { msg: plaintext, aad });
+        let ciphertext = ciphertext.expect("the plaintext is within the cipher's length limit");
         [&self.timelocked_key[..], &nonce, &ciphertext].concat()
     }
 }
@@ -177,12 +175,14 @@ pub fn decrypt_bids(
     bidder: &PublicKey,
     bids: &[SealedBid<'_>],
 ) -> Vec<Option<BidPlaintext>> {
-    let timelocked_keys = list_timelocked_keys(bids);
+    let ciphers: Vec<_> = (list_timelocked_keys(bids).into_iter().zip(bid_keys))
+        .filter_map(|(locked, &key)| Some((locked, XChaCha20Poly1305::new(&key?.0.into()))))
+        .collect();
     let open_bid = |bid: &SealedBid<'_>| {
-        let (timelocked_key, nonce, ciphertext) = bid.split_payload()?;
-        let key_index = timelocked_keys.iter().position(|key| *key == timelocked_key)?;
+        let (timelocked_key, nonce, msg) = bid.split_payload()?;
+        let (_, cipher) = ciphers.iter().find(|(key, _)| *key == timelocked_key)?;
         let aad = &encode_binding(chain_id, auction_id, bidder, bid.bid_id, bid.version);
-        decrypt_message(&bid_keys.get(key_index)?.as_ref()?.0, nonce, aad, ciphertext)
+        cipher.decrypt(nonce.into(), Payload { msg, aad }).ok()?.try_into().ok()
     };
     bids.iter().map(open_bid).collect()
 }

@@ -4,7 +4,6 @@
 //! it follows the committed ledger and hands the cryptography to workers as [`Job`]s.
 
 mod bid;
-mod cipher;
 mod coordinator;
 mod generator;
 mod job;

@@ -2,10 +2,6 @@
 //!
 //! A frame is a header, a body and zeros up to the next page boundary. No write touches a page of
 //! an earlier frame, so a torn write cannot damage data that was synced before it.
-//!
-//! Checksums are XXH3-64, seeded with the directory's random salt, so neither transaction bytes nor
-//! another directory's files pass as valid. Each subdirectory derives its own salt, so a
-//! misdirected write does not pass either.
 
 use std::fs::File;
 use std::io;

@@ -1,7 +1,7 @@
 //! A validator's disk: write-ahead log, block store, snapshots and clock calibration.
 //!
 //! [`Storage::create`] initializes a data directory, and [`Storage::open`] recovers it.
-//! `docs/storage.md` describes the layout and the recovery rules.
+//! `docs/storage.md` describes the layout, the formats and the recovery rules.
 
 mod calibration;
 mod configurations;

@@ -1,7 +1,6 @@
 //! State snapshots: opaque byte streams, stored as one frame per chunk and then an empty frame.
 
 use std::io::{self, BufRead, Read, Write};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -26,12 +25,11 @@ pub struct SnapshotStore {
     directory: Arc<Directory>,
     writers: Arc<Writers>,
     write_lock: Arc<Mutex<()>>,
-    has_urgent_write: Arc<AtomicBool>,
 }
 
 impl SnapshotStore {
     pub(crate) fn new(directory: Arc<Directory>, writers: Arc<Writers>) -> Self {
-        Self { directory, writers, write_lock: Arc::default(), has_urgent_write: Arc::default() }
+        Self { directory, writers, write_lock: Arc::default() }
     }
 
     /// Atomically stores what `write_content` writes. The stream is buffered. The blocks that have
@@ -47,8 +45,7 @@ impl SnapshotStore {
         replace_file(&path, |path| {
             let position = Position::from_segment(height.0);
             let writer = FrameWriter::open(path, get_salt(&self.directory), position)?;
-            let (buffer, is_urgent) = (FrameBuffer::default(), &*self.has_urgent_write);
-            let mut stream = SnapshotWriter { writer, buffer, is_urgent };
+            let mut stream = SnapshotWriter { writer, buffer: FrameBuffer::default() };
             let output = write_content(&mut stream).add_context("write", path)?;
             stream.write_chunk().add_context("write", path)?;
             stream.writer.write_frame(&mut stream.buffer)?;
@@ -56,23 +53,10 @@ impl SnapshotStore {
         })
     }
 
-    /// Acts as [`Self::write_snapshot`] for a snapshot that the node needs before it can continue.
-    /// Neither this write nor one in progress yields the disk. One thread at a time may call it.
-    pub fn write_urgent_snapshot(
-        &self,
-        height: Height,
-        write_content: impl FnOnce(&mut dyn Write) -> io::Result<()>,
-    ) -> Result<()> {
-        self.has_urgent_write.store(true, Ordering::Relaxed);
-        let result = self.write_snapshot(height, write_content);
-        self.has_urgent_write.store(false, Ordering::Relaxed);
-        result
-    }
-
-    /// Deletes the snapshots for which `is_retained` is false, except the newest three.
-    pub fn prune_snapshots(&self, is_retained: impl Fn(Height) -> bool) -> Result<()> {
+    /// Deletes the snapshots below `height`, except the newest three.
+    pub fn prune_snapshots(&self, height: Height) -> Result<()> {
         let older = self.list_heights()?.into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
-        older.filter(|&older| !is_retained(older)).try_for_each(|older| self.delete_snapshot(older))
+        older.filter(|&older| older < height).try_for_each(|older| self.delete_snapshot(older))
     }
 
     pub fn delete_snapshot(&self, height: Height) -> Result<()> {
@@ -101,11 +85,6 @@ impl SnapshotStore {
     pub fn open_snapshot(&self, height: Height) -> Result<SnapshotReader> {
         open_snapshot(&self.directory, height)
     }
-
-    /// Opens the snapshot at `height` at once. A read fails when it reaches a damaged chunk.
-    pub fn stream_snapshot(&self, height: Height) -> Result<SnapshotReader> {
-        stream_snapshot(&self.directory, height)
-    }
 }
 
 pub(crate) fn list_snapshot_heights(directory: &Directory) -> Result<Vec<Height>> {
@@ -115,29 +94,23 @@ pub(crate) fn list_snapshot_heights(directory: &Directory) -> Result<Vec<Height>
     Ok(heights)
 }
 
-fn stream_snapshot(directory: &Directory, height: Height) -> Result<SnapshotReader> {
+pub(crate) fn open_snapshot(directory: &Directory, height: Height) -> Result<SnapshotReader> {
     let path = directory.get_numbered_path(SNAPSHOT_DIRECTORY, height.0);
     let file = FrameReader::open(&path, get_salt(directory))?;
     let next_position = Some(Position::from_segment(height.0));
-    Ok(SnapshotReader { file, next_position, body: io::Cursor::default() })
-}
-
-pub(crate) fn open_snapshot(directory: &Directory, height: Height) -> Result<SnapshotReader> {
-    let mut reader = stream_snapshot(directory, height)?;
-    let next_position = reader.next_position;
+    let mut reader = SnapshotReader { file, next_position, body: io::Cursor::default() };
     while reader.next_position.is_some() {
         reader.read_next_frame()?;
     }
     Ok(SnapshotReader { next_position, ..reader })
 }
 
-struct SnapshotWriter<'a> {
+struct SnapshotWriter {
     writer: FrameWriter,
     buffer: FrameBuffer,
-    is_urgent: &'a AtomicBool,
 }
 
-impl Write for SnapshotWriter<'_> {
+impl Write for SnapshotWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.buffer.get_body().len() == SNAPSHOT_CHUNK_BYTES {
             self.write_chunk()?;
@@ -152,14 +125,11 @@ impl Write for SnapshotWriter<'_> {
     }
 }
 
-impl SnapshotWriter<'_> {
+impl SnapshotWriter {
     fn write_chunk(&mut self) -> io::Result<()> {
         if !self.buffer.get_body().is_empty() {
             let start = Instant::now();
             self.writer.write_frame(&mut self.buffer).map_err(io::Error::other)?;
-            if self.is_urgent.load(Ordering::Relaxed) {
-                return Ok(());
-            }
             if self.writer.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES {
                 self.writer.sync_frames(Duration::ZERO).map_err(io::Error::other)?;
             }

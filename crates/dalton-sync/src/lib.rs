@@ -8,7 +8,7 @@
 //! 3. Once the store can rebuild a ledger that is ahead of the running one, the host does so, with
 //!    the code that it uses at start.
 //!
-//! So a crash at any point loses only the download in progress. `docs/storage.md` has the limits.
+//! So a crash at any point loses only the download in progress. `docs/state-sync.md` has the limits.
 
 mod configurations;
 mod history;

@@ -11,7 +11,6 @@ use dalton_types::{
 use crate::message::{
     HISTORY_RESPONSE_BYTES, MAX_CONFIGURATIONS_PER_MESSAGE, get_block_bytes, get_transfer_duration,
 };
-use crate::snapshot::MAX_CHUNKS_PER_PEER;
 use crate::{Host, SnapshotOffer, SyncMessage, SyncRequest};
 
 /// Over all peers. It is a quarter of a 1 Gbit/s link.
@@ -20,8 +19,8 @@ const BYTES_PER_SECOND: u64 = 32 << 20;
 const BURST_BYTES: u64 = 256 << 10;
 /// Stands for the disk read behind a message.
 const MESSAGE_OVERHEAD_BYTES: u64 = 4 << 10;
-/// A further request is dropped, and times out. An honest peer has at most two besides its chunks.
-const MAX_REQUESTS_PER_PEER: usize = MAX_CHUNKS_PER_PEER + 12;
+/// A further request is dropped, and times out. An honest peer has at most six.
+const MAX_REQUESTS_PER_PEER: usize = 16;
 /// Requests must not make a validator read a damaged snapshot over and over.
 const OFFER_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -25,12 +25,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 /// A download without a valid chunk for this many timeouts is abandoned: peers delete snapshots.
 const STALL_TIMEOUT_COUNT: u32 = 4;
 /// A peer gets one request until it has answered, so a Byzantine validator delays one chunk.
-const MIN_CHUNKS_PER_ANSWERING_PEER: usize = 4;
-/// Fills a server's rate limit on a round trip of 250 ms.
-pub const MAX_CHUNKS_PER_PEER: usize = 32;
-const MAX_CHUNKS_IN_FLIGHT: usize = 256;
-/// A chunk has queued if it takes this much longer than twice the peer's fastest.
-const LATENCY_TOLERANCE: Duration = Duration::from_millis(30);
+const MAX_CHUNKS_PER_PEER: usize = 4;
+const MAX_CHUNKS_IN_FLIGHT: usize = 64;
 
 #[derive(Default)]
 pub struct SnapshotFetcher {
@@ -55,32 +51,13 @@ struct Download {
 
 #[derive(Clone, Copy)]
 enum PeerState {
-    Answering { window: usize, min_latency: Duration },
+    Answering,
     SuspendedUntil(MonotonicTime),
-}
-
-impl PeerState {
-    /// The window doubles per round trip until chunks queue, at the server or on a link.
-    fn record_answer(previous: Option<Self>, latency: Duration) -> Self {
-        let Some(Self::Answering { window, min_latency }) = previous else {
-            return Self::Answering { window: MIN_CHUNKS_PER_ANSWERING_PEER, min_latency: latency };
-        };
-        let has_queued = latency > (2 * min_latency + LATENCY_TOLERANCE).min(REQUEST_TIMEOUT / 3);
-        let window = if has_queued { window - 1 } else { window + 1 };
-        Self::Answering {
-            window: window.clamp(MIN_CHUNKS_PER_ANSWERING_PEER, MAX_CHUNKS_PER_PEER),
-            min_latency: min_latency.min(latency),
-        }
-    }
 }
 
 impl SnapshotFetcher {
     pub fn is_busy(&self) -> bool {
         self.offer_request.is_some() || self.download.is_some()
-    }
-
-    pub fn get_download_height(&self) -> Option<Height> {
-        Some(self.download.as_ref()?.height)
     }
 
     pub fn send_requests(&mut self, now: MonotonicTime, progress: &Progress, host: &mut impl Host) {
@@ -215,7 +192,7 @@ impl Download {
             let window = match self.peers.get(&peer) {
                 _ if claimed_height < self.height => 0,
                 Some(PeerState::SuspendedUntil(end)) if now < *end => 0,
-                Some(PeerState::Answering { window, .. }) => *window,
+                Some(PeerState::Answering) => MAX_CHUNKS_PER_PEER,
                 _ => 1,
             };
             let request_count =
@@ -242,7 +219,7 @@ impl Download {
         bytes: Bytes,
     ) {
         let Some(digest) = self.digests.get(index as usize) else { return };
-        let request = self.in_flight.get(&index).copied().filter(|(peer, _)| *peer == sender);
+        let is_awaited = self.in_flight.get(&index).is_some_and(|(peer, _)| *peer == sender);
         if self.chunks.contains_key(&index) {
             return;
         }
@@ -251,12 +228,8 @@ impl Download {
             self.in_flight.remove(&index);
             self.unrequested.remove(&index);
             self.last_chunk_at = now;
-            if let Some((_, asked_at)) = request {
-                let (previous, latency) =
-                    (self.peers.remove(&sender), now.get_duration_since(asked_at));
-                self.peers.insert(sender, PeerState::record_answer(previous, latency));
-            }
-        } else if request.is_some() {
+            self.peers.extend(is_awaited.then_some((sender, PeerState::Answering)));
+        } else if is_awaited {
             self.in_flight.remove(&index);
             self.record_failure(now, timeout, sender, index);
         }

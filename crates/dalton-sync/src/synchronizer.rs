@@ -100,10 +100,7 @@ impl Synchronizer {
         // The ledger is ahead of the last sample, which would make every gap look urgent.
         if self.samples_until_restore == 0 {
             self.snapshot.send_requests(now, &self.progress, host);
-            // The blocks that a restore needs arrive beside the chunks.
-            let top_height = (self.snapshot.get_download_height().into_iter())
-                .filter(|&height| !has_recent_blocks(height, host))
-                .fold(self.stored_height.max(self.progress.committed_height), Height::max);
+            let top_height = self.stored_height.max(self.progress.committed_height);
             // Only a current validator prunes, so a nearly full disk must not prevent the restore.
             if !self.progress.is_disk_full || top_height > self.progress.committed_height {
                 self.history.send_request(now, top_height, &self.progress, host);
@@ -118,17 +115,12 @@ impl Synchronizer {
     /// Returns whether the store holds the blocks after the newest snapshot, and the recent blocks
     /// that consensus needs.
     fn can_restore(&self, host: &impl Host) -> bool {
-        let last_gap = host.list_gaps(self.stored_height).pop();
-        has_recent_blocks(self.stored_height, host)
-            && last_gap.is_none_or(|gap| Height(gap.end - 1) <= host.get_snapshot_height())
+        let Some(gap) = host.list_gaps(self.stored_height).pop() else { return true };
+        let read_time_ms = |height| Some(host.read_record(height)?.header.time_ms);
+        let window_ms = host.get_configurations().get_latest().parameters.get_recent_window_ms();
+        read_time_ms(Height(gap.end))
+            .zip(read_time_ms(self.stored_height))
+            .is_some_and(|(first_ms, last_ms)| first_ms.add_ms(window_ms) < last_ms)
+            && Height(gap.end - 1) <= host.get_snapshot_height()
     }
-}
-
-/// Returns whether the store holds the blocks that consensus needs to continue from `height`.
-fn has_recent_blocks(height: Height, host: &impl Host) -> bool {
-    let Some(gap) = host.list_gaps(height).pop() else { return true };
-    let read_time_ms = |height| Some(host.read_record(height)?.header.time_ms);
-    let window_ms = host.get_configurations().get_latest().parameters.get_recent_window_ms();
-    (read_time_ms(Height(gap.end)).zip(read_time_ms(height)))
-        .is_some_and(|(first_ms, last_ms)| first_ms.add_ms(window_ms) < last_ms)
 }

@@ -15,14 +15,14 @@ use dalton_types::{
 };
 
 use crate::error::describe_io;
-use crate::layout::{GENESIS_FILE, KEY_FILE, find_node_pid, replace_file};
-use crate::process::CONFIG_FILE;
+use crate::layout::{GENESIS_FILE, KEY_FILE, replace_file};
+use crate::process::{CONFIG_FILE, PID_FILE, read_detached_pid};
 use crate::{Layout, TestnetError};
 
 /// The `HOST:PORT` to register, which need not be the address that the node listens on.
 const ADDRESS_FILE: &str = "address";
 
-pub(crate) fn describe_error(cause: &dyn std::fmt::Display) -> TestnetError {
+fn describe_error(cause: &dyn std::fmt::Display) -> TestnetError {
     TestnetError::ConfigurationUpdate(cause.to_string())
 }
 
@@ -37,7 +37,7 @@ impl Layout {
         let limit =
             MAX_ARCHIVE_COUNT.min(MAX_VALIDATOR_COUNT - self.get_genesis().validators.len());
         if archive >= limit {
-            return Err(TestnetError::TooManyNodes { kind: "archives", limit });
+            return Err(TestnetError::TooManyArchives { limit });
         }
         let directory = self.get_archive_directory(archive);
         fs::create_dir(&directory).map_err(describe_io("create", &directory))?;
@@ -75,7 +75,8 @@ impl Layout {
 
     /// Returns the process id of a detached archive node that is running.
     pub fn find_archive_pid(&self, archive: usize) -> Result<Option<u32>, TestnetError> {
-        find_node_pid(&self.get_archive_directory(archive))
+        let path = self.get_archive_directory(archive).join(PID_FILE);
+        read_detached_pid(&path).map_err(describe_io("read", &path))
     }
 
     /// Puts the archives that are missing or have moved on the ledger, with every validator's

@@ -51,16 +51,12 @@ pub enum TestnetError {
         log_file: PathBuf,
         log_tail: String,
     },
-    #[error("this testnet can have at most {limit} {kind}")]
-    TooManyNodes { kind: &'static str, limit: usize },
+    #[error("this testnet can have at most {limit} archives")]
+    TooManyArchives { limit: usize },
     #[error("cannot commit the configuration update: {0}")]
     ConfigurationUpdate(String),
-    #[error("an archive or gateway exited ({status}); its log {log_file} ends with:\n{log_tail}")]
-    FollowerExited { status: ExitStatus, log_file: PathBuf, log_tail: String },
-    #[error(
-        "a gateway was not ready within {timeout:?}; its log {log_file} ends with:\n{log_tail}"
-    )]
-    GatewayTimeout { timeout: Duration, log_file: PathBuf, log_tail: String },
+    #[error("archive {archive} exited ({status}); its log {log_file} ends with:\n{log_tail}")]
+    ArchiveExited { archive: usize, status: ExitStatus, log_file: PathBuf, log_tail: String },
 }
 
 /// Returns an argument for `map_err` that adds `action` and `path` to an I/O error.

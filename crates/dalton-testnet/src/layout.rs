@@ -24,7 +24,7 @@ use crate::{TestnetError, TestnetSpec, ValidatorSpec};
 const MANIFEST_VERSION: u8 = 1;
 const MANIFEST_FILE: &str = "testnet.json";
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
-pub(crate) const ACCOUNT_TABLE_FILE: &str = "accounts.bin";
+const ACCOUNT_TABLE_FILE: &str = "accounts.bin";
 pub(crate) const KEY_FILE: &str = "key.json";
 const DATA_DIRECTORY: &str = "data";
 
@@ -154,18 +154,17 @@ impl Layout {
         self.get_validator_directory(validator).join(LOG_FILE)
     }
 
+    pub(crate) fn get_pid_file(&self, validator: ValidatorIndex) -> PathBuf {
+        self.get_validator_directory(validator).join(PID_FILE)
+    }
+
     /// Returns the process id of a detached validator that is running.
     pub fn find_detached_pid(
         &self,
         validator: ValidatorIndex,
     ) -> Result<Option<u32>, TestnetError> {
-        find_node_pid(&self.get_validator_directory(validator))
-    }
-
-    /// Returns the directories of the archives and gateways.
-    pub(crate) fn list_follower_directories(&self) -> Vec<PathBuf> {
-        let archives = (0..self.get_archive_count()).map(|it| self.get_archive_directory(it));
-        archives.chain(self.iter_gateways().map(|it| self.get_gateway_directory(it))).collect()
+        let path = self.get_pid_file(validator);
+        read_detached_pid(&path).map_err(describe_io("read", &path))
     }
 
     pub(crate) fn get_port_block(&self) -> PortBlock {
@@ -180,8 +179,8 @@ impl Layout {
                 return Ok(());
             }
         }
-        for directory in self.list_follower_directories() {
-            if find_node_pid(&directory)?.is_some() {
+        for archive in 0..self.get_archive_count() {
+            if self.find_archive_pid(archive)?.is_some() {
                 return Ok(());
             }
         }
@@ -201,11 +200,17 @@ impl Layout {
         }
         for validator in self.iter_validators() {
             let path = self.get_config_file(validator);
-            update_toml_file(&path, |config| self.assign_addresses(validator, config))?;
+            self.update_addresses(validator, &path).map_err(describe_io("update", &path))?;
         }
         self.move_archives()?;
-        self.move_gateways()?;
         self.write_port_files()
+    }
+
+    fn update_addresses(&self, validator: ValidatorIndex, path: &Path) -> io::Result<()> {
+        let mut config: NodeConfig =
+            toml::from_str(&fs::read_to_string(path)?).map_err(io::Error::other)?;
+        self.assign_addresses(validator, &mut config);
+        replace_file(path, toml::to_string(&config).map_err(io::Error::other)?.as_bytes())
     }
 
     fn assign_addresses(&self, validator: ValidatorIndex, config: &mut NodeConfig) {
@@ -269,32 +274,18 @@ impl Layout {
 
     /// Writes the endpoints file of HTTP clients, whose addresses are URLs.
     pub(crate) fn write_http_endpoints(&self) -> Result<(), TestnetError> {
-        let validators = self.iter_validators().map(|index| (index, self.find_http_url(index)));
-        let archives = (0..self.get_archive_count()).map(|index| {
-            (dalton_client::protocol::ARCHIVE_INDEX, self.find_archive_http_url(index))
-        });
+        let validators =
+            self.iter_validators().map(|index| (Some(index), self.find_http_url(index)));
+        let archives =
+            (0..self.get_archive_count()).map(|index| (None, self.find_archive_http_url(index)));
         let create_endpoint = |(validator, address): (_, Option<String>)| {
-            Some(Endpoint { validator, address: address? })
+            Some(serde_json::json!({ "validator": validator, "address": address? }))
         };
-        let endpoints = validators.chain(archives).filter_map(create_endpoint);
-        self.replace_endpoints_file("http-endpoints.json", endpoints)
-    }
-
-    pub(crate) fn replace_endpoints_file(
-        &self,
-        name: &str,
-        endpoints: impl Iterator<Item = Endpoint>,
-    ) -> Result<(), TestnetError> {
-        let endpoints = Vec::from_iter(endpoints);
+        let endpoints: Vec<_> = validators.chain(archives).filter_map(create_endpoint).collect();
         let text = format!("{:#}\n", serde_json::json!({ "version": 1, "endpoints": endpoints }));
-        let path = self.directory.join(name);
+        let path = self.directory.join("http-endpoints.json");
         replace_file(&path, text.as_bytes()).map_err(describe_io("write", &path))
     }
-}
-
-pub(crate) fn find_node_pid(directory: &Path) -> Result<Option<u32>, TestnetError> {
-    let path = directory.join(PID_FILE);
-    read_detached_pid(&path).map_err(describe_io("read", &path))
 }
 
 /// Links without delay are not emulated, and use the production path.
@@ -331,18 +322,6 @@ fn read_manifest(path: &Path, validator_count: usize) -> io::Result<Manifest> {
         return Err(io::Error::other(message));
     }
     Ok(manifest)
-}
-
-pub(crate) fn update_toml_file<T: Serialize + serde::de::DeserializeOwned>(
-    path: &Path,
-    update: impl FnOnce(&mut T),
-) -> Result<(), TestnetError> {
-    let rewrite_file = || {
-        let mut value = toml::from_str(&fs::read_to_string(path)?).map_err(io::Error::other)?;
-        update(&mut value);
-        replace_file(path, toml::to_string(&value).map_err(io::Error::other)?.as_bytes())
-    };
-    rewrite_file().map_err(describe_io("update", path))
 }
 
 pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {

@@ -4,7 +4,6 @@
 
 mod archives;
 mod error;
-mod gateways;
 mod layout;
 mod next_build;
 mod ports;

@@ -3,17 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::io;
-use std::path::PathBuf;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
 use dalton_storage::read_configuration_proofs;
-use dalton_types::{ConfigurationProof, GatewayIndex, ValidatorIndex};
+use dalton_types::{ConfigurationProof, ValidatorIndex};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::error::describe_io;
-use crate::layout::find_node_pid;
 use crate::process::{LOG_FILE, read_log_tail, spawn_node};
 use crate::{Launcher, Layout, Lifetime, TestnetError, query_statuses, raise_descriptor_limit};
 
@@ -29,8 +27,7 @@ pub struct Testnet {
     lifetime: Lifetime,
     /// A child is reaped only on removal or by `check_processes`, so its pid cannot be reused.
     children: BTreeMap<ValidatorIndex, Child>,
-    /// The archives and gateways, by directory.
-    follower_children: BTreeMap<PathBuf, Child>,
+    archive_children: BTreeMap<usize, Child>,
     directory_lock: File,
 }
 
@@ -50,7 +47,7 @@ impl Testnet {
             layout,
             lifetime,
             children: BTreeMap::new(),
-            follower_children: BTreeMap::new(),
+            archive_children: BTreeMap::new(),
             directory_lock,
         })
     }
@@ -107,69 +104,29 @@ impl Testnet {
 
     /// Starts every archive node that is not running.
     pub fn start_archives(&mut self, launcher: &Launcher) -> Result<(), TestnetError> {
-        (0..self.layout.get_archive_count()).try_for_each(|archive| {
-            self.start_follower(self.layout.get_archive_directory(archive), launcher)
-        })
-    }
-
-    /// Starts every gateway that is not running.
-    pub fn start_gateways(&mut self, launcher: &Launcher) -> Result<(), TestnetError> {
-        self.layout.iter_gateways().try_for_each(|gateway| {
-            self.start_follower(self.layout.get_gateway_directory(gateway), launcher)
-        })
-    }
-
-    fn start_follower(
-        &mut self,
-        directory: PathBuf,
-        launcher: &Launcher,
-    ) -> Result<(), TestnetError> {
-        if !self.follower_children.contains_key(&directory) && find_node_pid(&directory)?.is_none()
-        {
-            let child = spawn_node(&directory, launcher, self.lifetime)?;
-            self.follower_children.insert(directory, child);
-        }
-        Ok(())
-    }
-
-    /// Waits until every gateway has a recent block.
-    pub async fn wait_for_gateways(&mut self, timeout: Duration) -> Result<(), TestnetError> {
-        let start_time = Instant::now();
-        for gateway in self.layout.iter_gateways() {
-            while !self.layout.query_gateway_status(gateway).await.is_some_and(|it| it.is_current) {
-                self.check_processes()?;
-                if start_time.elapsed() > timeout {
-                    let log_file = self.layout.get_gateway_directory(gateway).join(LOG_FILE);
-                    let log_tail = read_log_tail(&log_file);
-                    return Err(TestnetError::GatewayTimeout { timeout, log_file, log_tail });
-                }
-                tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+        for archive in 0..self.layout.get_archive_count() {
+            if !self.archive_children.contains_key(&archive)
+                && self.layout.find_archive_pid(archive)?.is_none()
+            {
+                let child = spawn_node(
+                    &self.layout.get_archive_directory(archive),
+                    launcher,
+                    self.lifetime,
+                )?;
+                self.archive_children.insert(archive, child);
             }
         }
         Ok(())
     }
 
-    /// Returns the pid of a gateway that this process has started.
-    pub fn find_gateway_pid(&self, gateway: GatewayIndex) -> Option<u32> {
-        self.follower_children.get(&self.layout.get_gateway_directory(gateway)).map(Child::id)
-    }
-
-    /// Sends SIGKILL, and blocks until the gateway has exited.
-    pub fn kill_gateway(&mut self, gateway: GatewayIndex) -> Result<(), TestnetError> {
-        self.kill_follower(self.layout.get_gateway_directory(gateway))
-    }
-
     /// Sends SIGKILL, which costs an archive node nothing that it has confirmed, and blocks until it has exited.
     pub fn kill_archive(&mut self, archive: usize) -> Result<(), TestnetError> {
-        self.kill_follower(self.layout.get_archive_directory(archive))
-    }
-
-    fn kill_follower(&mut self, directory: PathBuf) -> Result<(), TestnetError> {
-        if let Some(mut child) = self.follower_children.remove(&directory) {
+        let directory = self.layout.get_archive_directory(archive);
+        if let Some(mut child) = self.archive_children.remove(&archive) {
             child.kill().and_then(|()| child.wait()).map_err(describe_io("stop", &directory))?;
         }
         let deadline = Instant::now() + STOP_TIMEOUT;
-        while let Some(pid) = find_node_pid(&directory)?.and_then(convert_pid) {
+        while let Some(pid) = self.layout.find_archive_pid(archive)?.and_then(convert_pid) {
             match kill_process(pid, Signal::KILL) {
                 Ok(()) | Err(Errno::SRCH) if Instant::now() < deadline => {
                     std::thread::sleep(EXIT_POLL_INTERVAL)
@@ -202,12 +159,9 @@ impl Testnet {
     }
 
     /// Sends SIGTERM to every validator, and SIGKILL to those that have not exited after 10 s.
-    /// Blocks until all have exited, and returns how many were running. Kills the other nodes.
+    /// Blocks until all have exited, and returns how many were running. Kills the archives.
     pub fn stop_all(&mut self) -> Result<usize, TestnetError> {
-        self.layout
-            .list_follower_directories()
-            .into_iter()
-            .try_for_each(|it| self.kill_follower(it))?;
+        (0..self.layout.get_archive_count()).try_for_each(|archive| self.kill_archive(archive))?;
         let running = self.list_running()?;
         self.stop_validators(&running)?;
         Ok(running.len())
@@ -230,20 +184,20 @@ impl Testnet {
     /// Leaves the processes running. Attached ones exit nevertheless.
     pub fn detach(mut self) {
         self.children.clear();
-        self.follower_children.clear();
+        self.archive_children.clear();
     }
 
     /// Fails, quoting the log, if a child has exited by itself. It then counts as not running.
     pub fn check_processes(&mut self) -> Result<(), TestnetError> {
         let exited = self
-            .follower_children
+            .archive_children
             .iter_mut()
-            .find_map(|(directory, child)| Some((directory.clone(), child.try_wait().ok()??)));
-        if let Some((directory, status)) = exited {
-            self.follower_children.remove(&directory);
-            let log_file = directory.join(LOG_FILE);
+            .find_map(|(&archive, child)| Some((archive, child.try_wait().ok()??)));
+        if let Some((archive, status)) = exited {
+            self.archive_children.remove(&archive);
+            let log_file = self.layout.get_archive_directory(archive).join(LOG_FILE);
             let log_tail = read_log_tail(&log_file);
-            return Err(TestnetError::FollowerExited { status, log_file, log_tail });
+            return Err(TestnetError::ArchiveExited { archive, status, log_file, log_tail });
         }
         let exited = self
             .children
@@ -330,10 +284,10 @@ fn convert_pid(pid: u32) -> Option<Pid> {
 
 impl Drop for Testnet {
     fn drop(&mut self) {
-        for child in self.children.values_mut().chain(self.follower_children.values_mut()) {
+        for child in self.children.values_mut().chain(self.archive_children.values_mut()) {
             let _ = child.kill();
         }
-        for child in self.children.values_mut().chain(self.follower_children.values_mut()) {
+        for child in self.children.values_mut().chain(self.archive_children.values_mut()) {
             let _ = child.wait();
         }
         // Closing is not enough: a concurrent fork holds a copy of the descriptor until its exec.

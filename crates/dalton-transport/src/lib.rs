@@ -12,25 +12,11 @@
 //!   frames. Whenever one may have been lost, the session ends at both ends.
 //! - A frame of another priority is delivered at most once, in any order, and only in its own session.
 //! - A new session starts as soon as the peer is reachable. Frames sent without one are dropped.
-//!
-//! # Wire format
-//!
-//! | Item | Bytes (integers are little-endian) |
-//! | --- | --- |
-//! | Probe | `DALTONPR`, `u8` newest protocol version, `u8` count of earlier versions that it also speaks, 32-byte chain id, `u16` validator index, 32-byte public key, `u8` 1 in an answer |
-//! | Retirement notice | `DALTONR`, `u16` signer's index, `u32` configuration number, 64-byte signature |
-//! | A dial's connection id | `u16` dialer's index, `u32` random process id, `u32` sequence, 8 bytes of keyed BLAKE3 |
-//! | ALPN, one name per version, newest first | `DALTONPR`, `u16` version, chain id. This binds the version and chain. |
-//! | Unidirectional stream | `u8` priority (0 `Control`, 1 `Bulk`, 2 `Datagram`, 3 `UrgentDatagram`), `u16` generation, then frames: `u32` length, payload |
-//! | Datagram | `u8` kind, `u16` generation, then any number of zero bytes (0, a ping), a `u64` stream offset and copied `Control` bytes (1), or a frame of that priority (2, 3) |
-//!
-//! The generation numbers the sessions of one connection. An end that sees a later one adopts it.
 
 mod black_hole;
 mod config;
 mod congestion;
 mod connection_id;
-mod deadlines;
 mod link;
 mod mirror;
 mod peer;

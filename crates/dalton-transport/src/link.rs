@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use dalton_types::{LinkStatus, Priority, ValidatorIndex};
 use parking_lot::Mutex;
 use quinn_proto::{Connection, ConnectionHandle, Event};
@@ -14,7 +15,7 @@ use crate::connection_id::{ISSUED_ID_BYTES, get_destination_id, has_long_header}
 use crate::rate_limiter::RateLimiter;
 use crate::sender::{get_datagram_capacity, send_datagram};
 use crate::session::{EndReason, SessionSequence};
-use crate::wire::{Datagram, Generation, HEADER_BYTES, OutgoingFrame};
+use crate::wire::{Datagram, Generation, HEADER_BYTES};
 use crate::{Transmit, TransportEvent};
 
 /// Exceeds the interval of a validator's heartbeats, which make these pings unnecessary.
@@ -148,9 +149,9 @@ impl Link {
         self.controller.lock().black_hole.is_detected()
     }
 
-    pub fn queue_frame(&mut self, now: Instant, frame: &mut OutgoingFrame) {
+    pub fn queue_frame(&mut self, now: Instant, priority: Priority, payload: Bytes) {
         if let Some(session) = &mut self.sessions.current
-            && let Err(reason) = session.sender.queue_frame(now, frame)
+            && let Err(reason) = session.sender.queue_frame(now, priority, payload)
         {
             self.sessions.end_session(reason);
         }

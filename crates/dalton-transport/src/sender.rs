@@ -12,8 +12,8 @@ use crate::link::ACK_SPACE_BYTES;
 use crate::mirror::MirrorSender;
 use crate::session::EndReason;
 use crate::wire::{
-    Datagram, FrameLimits, Generation, HEADER_BYTES, MIRROR_HEADER_BYTES, OutgoingFrame,
-    encode_frame_length, encode_stream_header, get_accounted_bytes,
+    Datagram, FrameLimits, Generation, HEADER_BYTES, MIRROR_HEADER_BYTES, encode_frame_length,
+    encode_stream_header, get_accounted_bytes,
 };
 
 /// The loss rate of a new session is unknown, and a recovery has no time for retransmissions.
@@ -38,8 +38,6 @@ const MAX_IMMEDIATE_FRAME_COUNT: usize = 16;
 #[derive(Default)]
 struct SendQueue {
     frames: VecDeque<(Bytes, Instant)>,
-    /// What precedes the payload in each of `frames`. An unreliable one is an encoded datagram.
-    header_bytes: usize,
     accounted_bytes: usize,
     stream: Option<StreamId>,
     /// The rest of the frame that is being written to `stream`.
@@ -51,23 +49,11 @@ struct SendQueue {
 }
 
 impl SendQueue {
-    fn new(priority: Priority) -> Self {
-        Self {
-            header_bytes: if priority.is_reliable() { 0 } else { HEADER_BYTES },
-            ..Self::default()
-        }
-    }
-
-    fn push_frame(&mut self, now: Instant, frame: Bytes) {
-        self.accounted_bytes += get_accounted_bytes(&frame) - self.header_bytes;
-        self.frames.push_back((frame, now));
-    }
-
     fn pop_frame(&mut self) -> Option<Bytes> {
-        let (frame, queued_at) = self.frames.pop_front()?;
+        let (payload, queued_at) = self.frames.pop_front()?;
         self.popped_queued_at = Some(queued_at);
-        self.accounted_bytes -= get_accounted_bytes(&frame) - self.header_bytes;
-        Some(frame)
+        self.accounted_bytes -= get_accounted_bytes(&payload);
+        Some(payload)
     }
 
     fn is_ready(&self) -> bool {
@@ -101,7 +87,7 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub fn new(now: Instant, generation: Generation) -> Self {
-        let (queues, mirror) = (Priority::ALL.map(SendQueue::new), MirrorSender::new(now));
+        let (queues, mirror) = (Default::default(), MirrorSender::new(now));
         Self {
             generation,
             queues,
@@ -115,24 +101,22 @@ impl Sender {
     pub fn queue_frame(
         &mut self,
         now: Instant,
-        frame: &mut OutgoingFrame,
+        priority: Priority,
+        payload: Bytes,
     ) -> Result<(), EndReason> {
-        let (priority, payload) = (frame.priority, &frame.payload);
         if priority == UrgentDatagram && payload.len() <= MAX_IMMEDIATE_FRAME_BYTES {
-            let is_repeated = self.immediate_frames.back() == Some(payload);
+            let is_repeated = self.immediate_frames.back() == Some(&payload);
             let copy_count = if is_repeated { 0 } else { self.mirror.copy_count / 2 };
-            self.immediate_frames.extend(std::iter::repeat_n(payload.clone(), 1 + copy_count));
+            self.immediate_frames.extend(std::iter::repeat_n(payload, 1 + copy_count));
             self.immediate_frames.truncate(MAX_IMMEDIATE_FRAME_COUNT);
             return Ok(());
         }
         let queue = &mut self.queues[priority as usize];
+        queue.accounted_bytes += get_accounted_bytes(&payload);
+        queue.frames.push_back((payload, now));
         if !priority.is_reliable() {
-            queue.push_frame(now, frame.encode_datagram(self.generation));
             queue.drop_stale_datagrams(now, priority);
-            return Ok(());
-        }
-        queue.push_frame(now, payload.clone());
-        if queue.accounted_bytes > FrameLimits::from_priority(priority).send_queue_bytes {
+        } else if queue.accounted_bytes > FrameLimits::from_priority(priority).send_queue_bytes {
             return Err(EndReason::SendQueueOverflow(priority));
         }
         Ok(())
@@ -265,10 +249,8 @@ impl Sender {
     ) -> usize {
         let queue = &mut self.queues[priority as usize];
         let mut written_bytes = 0;
-        let mut capacity_bytes = None;
         while written_bytes < space_bytes && queue.is_ready() {
-            let packet_bytes =
-                *capacity_bytes.get_or_insert_with(|| get_datagram_capacity(connection));
+            let packet_bytes = get_datagram_capacity(connection);
             if let Some(part) = queue.unwritten.front_mut() {
                 let Some(stream) = queue.stream else {
                     queue.stream = open_stream(connection, priority);
@@ -296,11 +278,11 @@ impl Sender {
                 part.advance(written.bytes);
                 queue.unwritten.pop_front_if(|part| part.is_empty());
                 written_bytes += written.bytes;
-            } else if let Some(frame) = queue.pop_frame() {
-                if !priority.is_reliable() && frame.len() <= packet_bytes {
-                    written_bytes += send_encoded_datagram(connection, frame);
+            } else if let Some(payload) = queue.pop_frame() {
+                if !priority.is_reliable() && HEADER_BYTES + payload.len() <= packet_bytes {
+                    let datagram = Datagram::Frame(priority, payload);
+                    written_bytes += send_datagram(connection, &datagram, self.generation);
                 } else {
-                    let payload = frame.slice(queue.header_bytes..);
                     queue.unwritten.extend([encode_frame_length(&payload), payload]);
                 }
             }
@@ -333,10 +315,7 @@ pub(crate) fn send_datagram(
     datagram: &Datagram,
     generation: Generation,
 ) -> usize {
-    send_encoded_datagram(connection, datagram.encode(generation))
-}
-
-fn send_encoded_datagram(connection: &mut Connection, encoded: Bytes) -> usize {
+    let encoded = datagram.encode(generation);
     let byte_count = encoded.len();
     if let Err(error) = connection.datagrams().send(encoded, true) {
         tracing::debug!(%error, "the peer accepts no datagram of {byte_count} bytes");

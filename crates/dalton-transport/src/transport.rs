@@ -1,7 +1,7 @@
 //! One validator's end of all its links: packet routing, and the scheduling of peers.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
@@ -10,12 +10,10 @@ use dalton_types::{LinkStatus, MAX_VALIDATOR_COUNT, Priority, ValidatorIndex, Va
 use quinn_proto::DatagramEvent;
 
 use crate::connection_id::{DialId, IdGenerator, get_destination_id, has_long_header};
-use crate::deadlines::DeadlineTable;
 use crate::link::Link;
 use crate::peer::{Peer, SharedEndpoint};
 use crate::rate_limiter::RateLimiter;
 use crate::session::EndReason;
-use crate::wire::OutgoingFrame;
 use crate::{
     FrameTooLarge, MAX_PACKET_BYTES, PeerConfig, Probe, RetirementNotice, RetirementNotices, Route,
     Transmit, TransportConfig, TransportEvent, check_frame_length,
@@ -39,7 +37,8 @@ pub struct Transport {
     urgent_peers: ValidatorMask,
     /// All indexes by falling round trip, and when to sort them again.
     farthest_first: (Vec<ValidatorIndex>, Instant),
-    deadlines: DeadlineTable,
+    deadlines: Vec<Option<Instant>>,
+    ordered_deadlines: BTreeSet<(Instant, ValidatorIndex)>,
     probe_limiter: RateLimiter,
     own_notices: RetirementNotices,
     /// The latest from each peer's address.
@@ -65,7 +64,8 @@ impl Transport {
             pass_peers: None,
             urgent_peers: ValidatorMask::EMPTY,
             farthest_first: ((0..MAX_VALIDATOR_COUNT as u16).map(ValidatorIndex).collect(), now),
-            deadlines: DeadlineTable::default(),
+            deadlines: vec![None; MAX_VALIDATOR_COUNT],
+            ordered_deadlines: BTreeSet::new(),
             probe_limiter: RateLimiter::new(now),
             own_notices: BTreeMap::new(),
             received_notices: BTreeMap::new(),
@@ -118,25 +118,11 @@ impl Transport {
         priority: Priority,
         payload: Bytes,
     ) -> Result<(), FrameTooLarge> {
-        self.multicast_frame(now, peer.into(), priority, payload)
-    }
-
-    /// Acts as [`Self::send_frame`] for each of `peers`. Their queues share one encoding.
-    pub fn multicast_frame(
-        &mut self,
-        now: Instant,
-        peers: ValidatorMask,
-        priority: Priority,
-        payload: Bytes,
-    ) -> Result<(), FrameTooLarge> {
         check_frame_length(priority, payload.len())?;
-        let mut frame = OutgoingFrame::new(priority, payload);
-        for peer in peers.iter_indexes() {
-            if let Some(link) = self.update_link(peer) {
-                link.queue_frame(now, &mut frame);
-                if priority == Priority::Control {
-                    self.urgent_peers |= peer.into();
-                }
+        if let Some(link) = self.update_link(peer) {
+            link.queue_frame(now, priority, payload);
+            if priority == Priority::Control {
+                self.urgent_peers |= peer.into();
             }
         }
         Ok(())
@@ -231,10 +217,10 @@ impl Transport {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        while let Some((deadline, index)) = self.deadlines.get_earliest()
+        while let Some(&(deadline, index)) = self.ordered_deadlines.first()
             && deadline <= now
         {
-            self.deadlines.set_deadline(index, None);
+            self.set_deadline(index, None);
             if let Some((peer, shared)) = self.update_peer(index) {
                 peer.handle_timeout(now, shared);
             }
@@ -277,7 +263,7 @@ impl Transport {
                     }
                     deadline = peer.update_deadline(now);
                 }
-                self.deadlines.set_deadline(index, deadline);
+                self.set_deadline(index, deadline);
                 self.changed_peers = self.changed_peers - index.into();
                 self.urgent_peers = self.urgent_peers - index.into();
                 self.pass_peers = Some(pass_peers - index.into());
@@ -296,7 +282,7 @@ impl Transport {
 
     /// Returns when to call [`Self::handle_timeout`].
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.deadlines.get_earliest().map(|(deadline, _)| deadline)
+        self.ordered_deadlines.first().map(|(deadline, _)| *deadline)
     }
 
     /// Returns the status of each peer that has a session.
@@ -353,6 +339,16 @@ impl Transport {
 
     fn update_link(&mut self, index: ValidatorIndex) -> Option<&mut Link> {
         self.update_peer(index)?.0.link.as_mut()
+    }
+
+    fn set_deadline(&mut self, index: ValidatorIndex, deadline: Option<Instant>) {
+        let previous = std::mem::replace(&mut self.deadlines[index.to_usize()], deadline);
+        if previous != deadline {
+            if let Some(previous) = previous {
+                self.ordered_deadlines.remove(&(previous, index));
+            }
+            self.ordered_deadlines.extend(deadline.map(|deadline| (deadline, index)));
+        }
     }
 
     fn handle_probe(

@@ -122,30 +122,6 @@ impl Datagram {
     }
 }
 
-/// A frame for any number of peers.
-pub(crate) struct OutgoingFrame {
-    pub priority: Priority,
-    pub payload: Bytes,
-    /// The peers' sessions have few distinct generations.
-    datagrams: Vec<(Generation, Bytes)>,
-}
-
-impl OutgoingFrame {
-    pub fn new(priority: Priority, payload: Bytes) -> Self {
-        Self { priority, payload, datagrams: Vec::new() }
-    }
-
-    /// Returns it as an encoded [`Datagram::Frame`]. The payload is copied once per generation.
-    pub fn encode_datagram(&mut self, generation: Generation) -> Bytes {
-        if let Some((_, encoding)) = self.datagrams.iter().find(|(known, _)| *known == generation) {
-            return encoding.clone();
-        }
-        let encoding = Datagram::Frame(self.priority, self.payload.clone()).encode(generation);
-        self.datagrams.push((generation, encoding.clone()));
-        encoding
-    }
-}
-
 /// Splits the bytes after a stream's header into frames.
 #[derive(Default)]
 pub(crate) struct FrameDecoder {

@@ -203,8 +203,7 @@ impl Operation {
         let sets_capacity = |change: &_| matches!(change, ConfigurationChange::SetCapacity { .. });
         let is_of_version_4 = |change: &_| {
             use ConfigurationChange::{
-                RemoveGateway, ScheduleRelease, SetGateway, SetOperatorControls,
-                SetRecoveryLeaders, SetRecoveryRole,
+                ScheduleRelease, SetOperatorControls, SetRecoveryLeaders, SetRecoveryRole,
             };
             matches!(
                 change,
@@ -212,8 +211,6 @@ impl Operation {
                     | SetOperatorControls { .. }
                     | SetRecoveryRole { .. }
                     | ScheduleRelease { .. }
-                    | SetGateway { .. }
-                    | RemoveGateway { .. }
             )
         };
         match self {

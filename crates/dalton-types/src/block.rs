@@ -54,12 +54,6 @@ impl SnapshotId {
     pub fn compute_digest(chunk_digests: &[Digest]) -> Digest {
         Digest::hash_value(chunk_digests)
     }
-
-    pub fn matches_bytes(&self, bytes: &[u8]) -> bool {
-        let chunk_digests =
-            Vec::from_iter(bytes.chunks(SNAPSHOT_CHUNK_BYTES).map(Digest::hash_bulk));
-        Self::compute_digest(&chunk_digests) == self.digest
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

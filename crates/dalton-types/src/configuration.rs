@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::validator_set::is_valid_address;
 use crate::{
-    Capacity, ChainContext, Digest, Domain, GatewayEntry, GatewayIndex, MAX_TRANSACTION_BYTES,
-    PublicKey, QuorumError, Release, Signable, Signature, Stake, ValidatorAddresses,
-    ValidatorEntry, ValidatorIndex, ValidatorSet, ValidatorSetError,
+    Capacity, ChainContext, Digest, Domain, MAX_TRANSACTION_BYTES, PublicKey, QuorumError, Release,
+    Signable, Signature, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorSet,
+    ValidatorSetError,
 };
 
 pub const MAX_CHANGES_PER_UPDATE: usize = 16;
@@ -41,9 +41,6 @@ pub struct Parameters {
     /// The oldest release that may follow the chain. `None` until the first scheduled upgrade.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub release: Option<Release>,
-    /// The nodes that may follow the chain and serve clients without stake.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub gateways: Vec<GatewayEntry>,
 }
 
 /// Its presence lets operators freeze accounts, change roles and halt the market.
@@ -69,10 +66,8 @@ const CAPACITY_TAG: u64 = u64::MAX;
 const RECOVERY_LEADERS_TAG: u64 = u64::MAX - 1;
 /// Precedes the operator controls, which precede the recovery leaders.
 const OPERATOR_CONTROLS_TAG: u64 = u64::MAX - 2;
-/// Precedes the release, which precedes the operator controls.
+/// Precedes the release, which precedes all other fields.
 const RELEASE_TAG: u64 = u64::MAX - 3;
-/// Precedes a nonempty list of gateways, which precedes all other fields.
-const GATEWAYS_TAG: u64 = u64::MAX - 4;
 
 impl BorshSerialize for Parameters {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -84,11 +79,7 @@ impl BorshSerialize for Parameters {
             recovery_leaders,
             operator_controls,
             release,
-            gateways,
         } = self;
-        if !gateways.is_empty() {
-            BorshSerialize::serialize(&(GATEWAYS_TAG, gateways), writer)?;
-        }
         if let Some(release) = release {
             BorshSerialize::serialize(&(RELEASE_TAG, release), writer)?;
         }
@@ -109,11 +100,7 @@ impl BorshSerialize for Parameters {
 impl BorshDeserialize for Parameters {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (mut recovery_leaders, mut tag) = (Vec::new(), u64::deserialize_reader(reader)?);
-        let (mut gateways, mut release, mut operator_controls) = (Vec::new(), None, None);
-        if tag == GATEWAYS_TAG {
-            gateways = read_nonempty_list(reader, "gateways")?;
-            tag = u64::deserialize_reader(reader)?;
-        }
+        let (mut release, mut operator_controls) = (None, None);
         if tag == RELEASE_TAG {
             release = Some(Release::deserialize_reader(reader)?);
             tag = u64::deserialize_reader(reader)?;
@@ -123,8 +110,11 @@ impl BorshDeserialize for Parameters {
             tag = u64::deserialize_reader(reader)?;
         }
         if tag == RECOVERY_LEADERS_TAG {
-            recovery_leaders = read_nonempty_list(reader, "recovery_leaders")?;
-            tag = u64::deserialize_reader(reader)?;
+            (recovery_leaders, tag) = BorshDeserialize::deserialize_reader(reader)?;
+            if recovery_leaders.is_empty() {
+                let message = "an empty list of recovery_leaders must be omitted";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
         }
         let (capacity, block_interval_ms) = match tag {
             CAPACITY_TAG => {
@@ -142,21 +132,8 @@ impl BorshDeserialize for Parameters {
             recovery_leaders,
             operator_controls,
             release,
-            gateways,
         })
     }
-}
-
-fn read_nonempty_list<T: BorshDeserialize>(
-    reader: &mut impl Read,
-    name: &str,
-) -> io::Result<Vec<T>> {
-    let list = Vec::deserialize_reader(reader)?;
-    if list.is_empty() {
-        let message = format!("an empty list of {name} must be omitted");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    }
-    Ok(list)
 }
 
 impl Parameters {
@@ -171,7 +148,6 @@ impl Parameters {
             recovery_leaders: Vec::new(),
             operator_controls: None,
             release: None,
-            gateways: Vec::new(),
         }
     }
 
@@ -216,7 +192,6 @@ impl Parameters {
         check_range("sustained_bytes_per_s", sustained_bytes_per_s, 100_000, burst_bytes_per_s)?;
         let OperatorControls { recovery_delay_ms } = self.operator_controls.unwrap_or_default();
         check_range("recovery_delay_ms", recovery_delay_ms, 1000, 31 * 86_400_000)?;
-        crate::gateways::check_gateways(&self.gateways)?;
         check_range("snapshot_interval_blocks", self.snapshot_interval_blocks, 8, 1 << 20)
     }
 }
@@ -268,12 +243,6 @@ pub enum ConfigurationError {
     SmallOrderArchiveKey(PublicKey),
     #[error("release {found} is not later than the chain's release, {current}")]
     OutdatedRelease { found: Release, current: Release },
-    #[error("there is no gateway with index {0}")]
-    UnknownGateway(GatewayIndex),
-    #[error("gateway {0} has the index or the public key of another gateway")]
-    DuplicateGateway(GatewayIndex),
-    #[error("gateway public key {0} has small order, so anyone could sign for it")]
-    SmallOrderGatewayKey(PublicKey),
 }
 
 /// A validator set and parameters. Several epochs can share one.
@@ -350,14 +319,6 @@ pub enum ConfigurationChange {
     /// Schedules the switch to a staged release. A later block sets `parameters.release`.
     ScheduleRelease {
         release: Release,
-    },
-    /// Registers a gateway, or replaces its key.
-    SetGateway {
-        index: GatewayIndex,
-        public_key: PublicKey,
-    },
-    RemoveGateway {
-        index: GatewayIndex,
     },
 }
 
@@ -471,15 +432,6 @@ impl Configuration {
                     if let Some(current) = self.parameters.release.filter(|&it| it >= found) {
                         return Err(ConfigurationError::OutdatedRelease { found, current });
                     }
-                }
-                ConfigurationChange::SetGateway { index, public_key } => {
-                    next.parameters.gateways.retain(|gateway| gateway.index != index);
-                    next.parameters.gateways.push(GatewayEntry { index, public_key });
-                }
-                ConfigurationChange::RemoveGateway { index } => {
-                    let gateways = &mut next.parameters.gateways;
-                    let position = gateways.iter().position(|gateway| gateway.index == index);
-                    gateways.remove(position.ok_or(ConfigurationError::UnknownGateway(index))?);
                 }
                 ConfigurationChange::SetArchive { address, .. } if !is_valid_address(&address) => {
                     Err(ValidatorSetError::InvalidAddress(address))?

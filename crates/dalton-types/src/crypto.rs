@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 pub use dalton_ed25519::Ed25519Backend;
-use dalton_ed25519::{MIN_MEMBERSHIP_BATCH_LENGTH, SignedMessage, are_curve_points};
+use dalton_ed25519::SignedMessage;
 use ed25519_dalek::{Signer as _, SigningKey};
 use zeroize::Zeroizing;
 
@@ -132,11 +132,6 @@ pub trait SignatureScheme: Send + Sync {
     fn is_usable_key(&self, key: &PublicKey) -> bool {
         key.check_usable().is_ok()
     }
-
-    /// Returns `true` if a test that is faster than [`Self::is_usable_key`] accepts all of `keys`.
-    fn passes_batch_key_check(&self, _keys: &[PublicKey]) -> bool {
-        false
-    }
 }
 
 /// Signs with one private key.
@@ -191,12 +186,6 @@ pub struct Ed25519;
 impl SignatureScheme for Ed25519 {
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
         Ed25519Backend::detect_fastest().verify_all(checks)
-    }
-
-    fn passes_batch_key_check(&self, keys: &[PublicKey]) -> bool {
-        keys.len() >= MIN_MEMBERSHIP_BATCH_LENGTH
-            && !keys.iter().any(PublicKey::has_small_order)
-            && are_curve_points(&mut keys.iter().map(|key| key.0))
     }
 }
 

@@ -295,12 +295,11 @@ impl Operation {
         }
     }
 
-    /// Returns the keys that the operation makes an account or its key, a node or a bidder.
+    /// Returns the keys that the operation makes an account or its key, a validator, an archive or a bidder.
     pub fn list_new_keys(&self) -> Vec<PublicKey> {
         let find_key = |change: &ConfigurationChange| match change {
             ConfigurationChange::AddValidator { validator, .. } => Some(validator.public_key),
             ConfigurationChange::RotateKey { public_key, .. }
-            | ConfigurationChange::SetGateway { public_key, .. }
             | ConfigurationChange::SetArchive { public_key, .. } => Some(*public_key),
             _ => None,
         };

@@ -101,22 +101,10 @@ impl PeerMessage {
     }
 
     /// Returns whether a driver may queue it for a few milliseconds, to handle it with later events.
-    /// No vote and no peer's answer waits for it, and its arrival time still counts.
+    /// It is a chunk of transfers that no peer waits for, and its arrival time still counts.
     pub fn is_deferrable(&self) -> bool {
-        match self {
-            Self::Consensus(Message::Stream(StreamMessage::Chunk { chunk, relay_targets })) => {
-                relay_targets.is_empty() && chunk.id.kind == StreamKind::Regular
-            }
-            Self::Heartbeat { probe, status } => {
-                !probe.needs_reply
-                    && status.suspicion.is_none()
-                    && status.requested_view <= status.view
-            }
-            Self::Consensus(Message::Keepalive | Message::Stream(StreamMessage::Receipt(_))) => {
-                true
-            }
-            _ => false,
-        }
+        matches!(self, Self::Consensus(Message::Stream(StreamMessage::Chunk { chunk, relay_targets }))
+            if relay_targets.is_empty() && chunk.id.kind == StreamKind::Regular)
     }
 
     /// Order matters only among messages of one priority.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use dalton_client::tls::ClientTls;
 use dalton_client::{CheckpointStore, Client, ClientConfig, Endpoint, files};
-use dalton_types::{ChainContext, GatewayIndex, Genesis, PublicKey, Timestamp, ValidatorIndex};
+use dalton_types::{ChainContext, Genesis, PublicKey, Timestamp, ValidatorIndex};
 
 use crate::format::format_time;
 use crate::input::parse_public_key;
@@ -20,11 +20,10 @@ pub struct ConnectionArguments {
     /// The genesis file or a checkpoint, against which every answer is verified
     #[arg(long, value_name = "FILE", env = "DALTON_GENESIS")]
     pub genesis: PathBuf,
-    /// The addresses of validators or of gateways [default: endpoints.json beside the genesis file]
+    /// The validators' client addresses [default: endpoints.json beside the genesis file]
     #[arg(long, value_name = "FILE", env = "DALTON_ENDPOINTS")]
     endpoints: Option<PathBuf>,
-    /// One node's client address or HTTP URL, instead of an endpoints file; repeat for each. The
-    /// INDEX of gateway N is gateway-N
+    /// One validator's client address or HTTP URL, instead of an endpoints file; repeat for each
     #[arg(long, value_name = "INDEX=HOST:PORT", value_parser = EndpointParser)]
     endpoint: Vec<Endpoint>,
     #[command(flatten)]
@@ -199,20 +198,11 @@ pub async fn wait_for_block_time(
 
 pub fn parse_endpoint(text: &str) -> Result<Endpoint> {
     let endpoint = text.split_once('=').and_then(|(index, address)| {
-        let validator = match index.trim().to_lowercase().strip_prefix("gateway") {
-            Some(index) => parse_gateway_index(index.trim_start_matches('-')).ok()?.to_node_index(),
-            None => ValidatorIndex(index.trim().parse().ok()?),
-        };
+        let validator = ValidatorIndex(index.trim().parse().ok()?);
         Some(Endpoint { validator, address: address.trim().to_owned() })
     });
     let endpoint = endpoint.filter(|endpoint| endpoint.check_address().is_ok());
-    endpoint.context("expected a validator index and an address, such as 0=127.0.0.1:7200, or gateway-0=127.0.0.1:7600")
-}
-
-pub fn parse_gateway_index(text: &str) -> Result<GatewayIndex> {
-    let index = text.trim().parse().with_context(|| format!("invalid gateway index {text:?}"))?;
-    GatewayIndex(index).check_range()?;
-    Ok(GatewayIndex(index))
+    endpoint.context("expected a validator index and an address, such as 0=127.0.0.1:7200")
 }
 
 /// Unlike a parsing function, it does not quote an invalid value, which can hold a password.

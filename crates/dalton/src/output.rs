@@ -83,14 +83,6 @@ impl Report {
         self.text += &format_field(label, text);
         self.json[key] = json!(value);
     }
-
-    /// Labels state that only `gateway` has signed.
-    pub fn add_claimant(&mut self, gateway: Option<dalton_types::GatewayIndex>) {
-        if let Some(gateway) = gateway {
-            let text = format!("gateway {gateway}; no validator has signed this");
-            self.add_field("Claimed by", text, "gateway", gateway);
-        }
-    }
 }
 
 pub fn format_field(label: &str, value: impl Display) -> String {

@@ -1,1 +1,1 @@
-"""Encodings, signatures and proofs, as in docs/formats.md and docs/client-protocol.md."""
+"""Encodings, signatures and proofs, as docs/formats.md and docs/client.md define them."""

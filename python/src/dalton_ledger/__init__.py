@@ -20,7 +20,7 @@ from .auctions import (
 )
 from .bids import Bid, OpenBid
 from .certificates import EventCertificate, TransactionCertificate
-from .chain import Account, ClaimedAccount, Genesis, Roles
+from .chain import Account, Genesis, Roles
 from .client import Client
 from .crypto import PrivateKey, format_address, parse_address
 from .errors import (
@@ -72,7 +72,6 @@ __all__ = [
     "BidderSettlement",
     "Block",
     "Certified",
-    "ClaimedAccount",
     "ClearingTerms",
     "Client",
     "CloseOnOutage",

@@ -22,19 +22,6 @@ class Account:
 
 
 @dataclass(frozen=True)
-class ClaimedAccount(Account):
-    """An account that only `gateway` has signed, and no validator."""
-
-    gateway: U16
-
-
-@dataclass(frozen=True)
-class GatewayEntry:
-    index: U16
-    public_key: Bytes32
-
-
-@dataclass(frozen=True)
 class Capacity:
     sustained_bytes_per_s: U64
     burst_bytes_per_s: U64
@@ -54,7 +41,6 @@ class Parameters:
     recovery_leaders: tuple[U16, ...] = ()
     operator_controls: OperatorControls | None = None
     release: str | None = None
-    gateways: tuple[GatewayEntry, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -20,14 +20,7 @@ from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction
 from .bid_registry import BidRegistry
 from .bids import Bid, OpenBid, seal_bids
 from .certificates import EventCertificate, EventProof, TransactionCertificate
-from .chain import (
-    Account,
-    CertifiedHeader,
-    ClaimedAccount,
-    ConfigurationProof,
-    Genesis,
-    UpgradeState,
-)
+from .chain import Account, CertifiedHeader, ConfigurationProof, Genesis, UpgradeState
 from .codec import U16, U64, Bytes32, Bytes40, check_value, format_json, from_json, to_json
 from .crypto import PrivateKey
 from .errors import DaltonError, FormatError, NotFoundError, UnavailableError
@@ -120,8 +113,8 @@ def share_deadline(
 class Client:
     """Trusts `genesis` and no single node. Threads can share it.
 
-    `endpoints` must be gateways, or hold more than f stake. The client prefers the nearest, then
-    the first. It measures each round trip that `round_trips_s` does not give by validator index.
+    `endpoints` must hold more than f stake. The client prefers the nearest, and among those the
+    first. It measures each round trip that `round_trips_s` does not give by validator index.
     A lookup raises `UnavailableError` after `timeout_s`. It trusts the certificates in
     `tls_ca_file`, or else the authorities of `tls_context`, or else the system's.
 
@@ -404,10 +397,7 @@ class Client:
                 return Committed(from_json(TransactionCertificate, certificate))
 
     def get_account(self, public_key: bytes) -> Account | None:
-        """Returns a `ClaimedAccount` if the endpoints are gateways."""
-        state = self._run_lookup("account", public_key=format_key(public_key))
-        structure = Account if state["gateway"] is None else ClaimedAccount
-        return from_json(structure, state["value"] | state) if state["value"] else None
+        return self._fetch_value(Account, "account", public_key=format_key(public_key))
 
     def get_account_profile(self, account: bytes) -> AccountProfile | None:
         return self._fetch_value(AccountProfile, "account_profile", account=format_key(account))

@@ -1,6 +1,5 @@
 """Reads and writes the JSON files of docs/client.md."""
 
-import json
 import os
 from dataclasses import dataclass
 from typing import TypeVar
@@ -8,7 +7,7 @@ from typing import TypeVar
 from . import _native
 from .certificates import EventCertificate, TransactionCertificate
 from .chain import Genesis
-from .codec import U16, format_json, from_json, parse_json
+from .codec import U16, format_json, parse_json
 from .crypto import PrivateKey
 
 T = TypeVar("T")
@@ -17,16 +16,14 @@ FilePath = str | os.PathLike[str]
 
 @dataclass(frozen=True)
 class Endpoint:
-    """`address` is a node's HTTP or HTTPS URL. An archive or a gateway has no `validator`."""
+    """`address` is a node's HTTP or HTTPS URL. An archive has no `validator` index."""
 
     validator: U16 | None
     address: str
-    gateway: U16 | None = None
 
     def __repr__(self) -> str:
         address = _native.redact_address(str(self.address))
-        gateway = "" if self.gateway is None else f", gateway={self.gateway!r}"
-        return f"Endpoint(validator={self.validator!r}, address={address!r}{gateway})"
+        return f"Endpoint(validator={self.validator!r}, address={address!r})"
 
 
 def load_file(path: FilePath, structure: type[T]) -> T:
@@ -38,8 +35,7 @@ def load_genesis(path: FilePath) -> Genesis:
 
 
 def load_endpoints(path: FilePath) -> tuple[Endpoint, ...]:
-    entries = json.loads(_native.load_file("Endpoints", path))
-    return tuple(from_json(Endpoint, {"validator": None} | entry) for entry in entries)
+    return parse_json(tuple[Endpoint, ...], _native.load_file("Endpoints", path))
 
 
 def load_key(path: FilePath) -> PrivateKey:

@@ -1,4 +1,4 @@
-//! Measures the archive's size, writing and lookups.
+//! Measures the archive's size, writing and lookups. See docs/archive.md.
 
 mod workload;
 

@@ -35,7 +35,6 @@ fn collect_bids() -> AuctionChain {
     chain.add_operation(2, Operation::WithdrawBid { auction_id, bid_id: 1, version: 2 });
     chain.pass_cutoff();
     chain.add_bids(4, &[(0, 1, 10, 10_000)]);
-    chain.commit_block();
     chain
 }
 

@@ -49,35 +49,18 @@ impl BatchExchange {
         self.proposal_lag_ms = env.now.to_timestamp().get_ms_since(block_time_ms);
     }
 
-    /// Returns the age of the oldest unfinished verification, or the estimated time until the newest
-    /// finishes if that is longer. The estimate shows a step in the load before anything has waited.
-    pub fn get_verification_delay(&self, env: &Environment) -> Duration {
-        let now = env.now.monotonic;
-        let (mut oldest_start, mut size_bytes) = (now, 0);
-        for (id, started_at) in self.pool.iter_verifications() {
-            oldest_start = oldest_start.min(started_at);
-            size_bytes += u64::from(id.size_bytes);
-        }
-        let estimate = self.verification_speed.throughput.estimate_duration(size_bytes);
-        estimate.max(now.get_duration_since(oldest_start))
-    }
-
     pub fn handle_checked_batches(
         &mut self,
         env: &mut Environment,
         chain: &impl ChainView,
         batches: Vec<CheckedBatch>,
     ) {
-        let start_times = batches.iter().filter_map(|it| self.pool.finish_verification(&it.id));
-        if let Some(started_at) = start_times.min() {
+        if let Some(pooled) = batches.first().and_then(|first| self.pool.get_batch(&first.id))
+            && let SignatureState::Verifying { started_at } = pooled.state
+        {
             let size_bytes = batches.iter().map(|batch| u64::from(batch.id.size_bytes)).sum();
             let duration = env.now.monotonic.get_duration_since(started_at);
             self.verification_speed.record_sample(size_bytes, duration);
-            self.verification_speed.throughput.record_group(
-                env.now.monotonic,
-                started_at,
-                size_bytes,
-            );
         }
         let mut attested = Vec::new();
         for checked in batches {
@@ -297,7 +280,11 @@ impl BatchExchange {
 
     fn start_verification(&mut self, env: &mut Environment) {
         let ids = std::mem::take(&mut self.verification_group).ids;
-        let take_batch = |id| self.pool.start_verification(env.now.monotonic, id);
+        let take_batch = |id| {
+            let pooled = self.pool.get_batch_mut(id)?;
+            pooled.state = SignatureState::Verifying { started_at: env.now.monotonic };
+            Some(Arc::clone(&pooled.batch))
+        };
         let batches: Vec<_> = ids.iter().filter_map(take_batch).collect();
         if !batches.is_empty() {
             env.outbox.push_action(Action::CheckBatches(batches));

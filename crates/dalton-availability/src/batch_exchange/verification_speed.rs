@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use dalton_types::MonotonicTime;
-
 use crate::timing::MAX_GROUP_DELAY;
 
 /// In a smaller group the fixed cost dominates.
@@ -14,13 +12,10 @@ const MIN_SAMPLE_BYTES: u64 = 64 << 10;
 const MAX_GROWTH_FACTOR: f64 = 1.05;
 /// About twice the cost of the smallest transfers from distinct senders, with AVX2.
 const MAX_SECONDS_PER_BYTE: f64 = 250e-9;
-/// The time constant of [`VerificationThroughput`].
-const THROUGHPUT_AVERAGING_TIME: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Default)]
 pub(super) struct VerificationSpeed {
     seconds_per_byte: Option<f64>,
-    pub throughput: VerificationThroughput,
 }
 
 impl VerificationSpeed {
@@ -37,37 +32,6 @@ impl VerificationSpeed {
     }
 }
 
-/// The rate of all workers together while any has work. Unlike [`VerificationSpeed`], it follows the
-/// CPU time that they get.
-#[derive(Debug, Default)]
-pub(super) struct VerificationThroughput {
-    /// Both sums decay with [`THROUGHPUT_AVERAGING_TIME`].
-    verified_bytes: f64,
-    busy_s: f64,
-    finished_at: MonotonicTime,
-}
-
-impl VerificationThroughput {
-    /// Records a group that was queued at `started_at`, and has finished `now`.
-    pub fn record_group(&mut self, now: MonotonicTime, started_at: MonotonicTime, size_bytes: u64) {
-        let previous_at = std::mem::replace(&mut self.finished_at, now);
-        let elapsed = now.get_duration_since(previous_at);
-        let weight = (-elapsed.div_duration_f64(THROUGHPUT_AVERAGING_TIME)).exp();
-        // A longer time without a result can be a pause of the process.
-        let busy = now.get_duration_since(started_at).min(elapsed).min(MAX_GROUP_DELAY);
-        self.verified_bytes = weight * self.verified_bytes + size_bytes as f64;
-        self.busy_s = weight * self.busy_s + busy.as_secs_f64();
-    }
-
-    /// Returns zero while the recent groups are too small for an estimate.
-    pub fn estimate_duration(&self, size_bytes: u64) -> Duration {
-        if self.verified_bytes < MIN_SAMPLE_BYTES as f64 {
-            return Duration::ZERO;
-        }
-        Duration::from_secs_f64(size_bytes as f64 * self.busy_s / self.verified_bytes)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -81,25 +45,5 @@ mod tests {
             (speed.estimate_duration(500_000).as_secs_f64() * 1e3).round()
         });
         assert_eq!(estimates_ms, [40.0, 42.0, 42.0, 42.0, 10.0]);
-    }
-
-    #[test]
-    fn the_throughput_counts_parallel_groups_once_and_no_idle_time() {
-        let convert_ms = |time_ms: u64| MonotonicTime(time_ms * 1_000_000);
-        for (worker_count, expected_ms) in [(1, 200.0), (4, 50.0)] {
-            let mut throughput = VerificationThroughput::default();
-            assert_eq!(throughput.estimate_duration(5_000_000), Duration::ZERO);
-            for start_ms in (0..1500).step_by(150) {
-                for _ in 0..worker_count {
-                    throughput.record_group(
-                        convert_ms(start_ms + 20),
-                        convert_ms(start_ms),
-                        500_000,
-                    );
-                }
-            }
-            let estimate_ms = throughput.estimate_duration(5_000_000).as_secs_f64() * 1e3;
-            assert_eq!(estimate_ms.round(), expected_ms);
-        }
     }
 }

@@ -1,5 +1,5 @@
 //! Streaming batches in chunks of one packet, with repair from near peers and relays for owners
-//! above an egress budget. See `docs/network.md#dissemination`.
+//! above an egress budget. See `docs/dissemination.md`.
 //!
 //! Nothing here affects safety: an assembled batch counts only if it matches an id that its owner
 //! signed, and a block's batches that never assemble are fetched whole.

@@ -2,11 +2,6 @@
 //!
 //! If a validator's own lateness could void an assumption, a defect that makes it late would hide
 //! the violation that it causes.
-//!
-//! A validator is *late* while it is down, paused, partitioned, delayed, losing packets or without
-//! its disk, and for 2 s after that, after its start, after a clock step beyond 20 ms and after a
-//! change of the stakes. Of a delay, the end with less stake is late. The loss, reordering and
-//! bandwidth limits of `[network]` make no validator late.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -13,7 +13,7 @@ use super::Context;
 use super::clocks::ClockChecker;
 use super::transactions::{Latencies, TransactionChecker};
 use crate::history::{AuctionIndex, Purpose, ReferenceTime, TransactionKey, TransactionRecord};
-use crate::report::{Guarantee, Samples};
+use crate::report::Guarantee;
 use crate::workload::iter_cutoffs;
 
 /// Validators schedule a cutoff's close only once they have committed the auction's creation.
@@ -318,7 +318,6 @@ impl AuctionChecker {
     ) {
         let report = &mut context.report;
         let (mut probes, mut latencies) = (Vec::new(), Latencies::default());
-        let (mut acceptance_ms, mut lateness_ms) = (Samples::default(), Samples::default());
         for &(index, bid) in bids {
             let (cutoff, position) =
                 (self.auctions[&index].cutoff, transactions.find_position(bid.key));
@@ -335,11 +334,6 @@ impl AuctionChecker {
             }
             if LAST_SECOND_MS.contains(&cutoff.get_ms_since(bid.scheduled_at)) {
                 latencies.add_record(bid);
-                lateness_ms.add_value(bid.sent_at.get_ms_since(bid.scheduled_at));
-                let acceptances = self.acceptances.get(&bid.key).into_iter().flatten();
-                if let Some(accepted_at) = acceptances.map(|&(_, at)| at).min() {
-                    acceptance_ms.add_value(accepted_at.get_ms_since(bid.sent_at));
-                }
             }
             if let Purpose::ProbeBid { lead_ms, .. } | Purpose::SealedProbeBid { lead_ms, .. } =
                 bid.purpose
@@ -355,8 +349,6 @@ impl AuctionChecker {
         let safe_lead_ms = leads_ms.filter(|&lead_ms| Some(lead_ms) > longest_missed_ms).min();
         report.safe_lead_ms = safe_lead_ms.map(f64::from);
         report.bid_latency_p99_ms = latencies.certified_ms.find_quantile(0.99);
-        report.bid_acceptance_p99_ms = acceptance_ms.find_quantile(0.99);
-        report.bid_send_lateness_p99_ms = lateness_ms.find_quantile(0.99);
         report.bid_uncertified_percent = latencies.find_uncertified_percent();
     }
 }

@@ -153,8 +153,7 @@ impl Checker {
                 }
                 context.damaged |= self.damaged_at_start & validator.into();
                 self.damaged_at_start = self.damaged_at_start - validator.into();
-                self.start_times[validator.to_usize()] =
-                    self.launch_times[validator.to_usize()].unwrap_or(at);
+                self.start_times[validator.to_usize()] = at;
                 if let Some(upgrade_s) = context.plan.scenario.upgrade_s
                     && context.convert_to_seconds(at) >= upgrade_s.into()
                     && !context.faults.down.contains(validator)

@@ -1,10 +1,4 @@
 //! `quorum_required`, `recovery`, the commits of `fair_capacity`, and the figures on commit gaps.
-//!
-//! The limit on a wait for a commit is 2 s. It starts again if a fault disconnects the leader, or
-//! leaves only quorums that connected later, from then, up to 20 s in all. It grows by what
-//! injected latency costs the fastest honest quorum: four log syncs, and for each of 7 one-way
-//! trips (12 in a recovery) the delay beyond 175 ms. Packet loss and bandwidth limits add nothing,
-//! and neither does a fault after the limit.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

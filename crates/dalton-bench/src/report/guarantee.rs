@@ -9,75 +9,21 @@ use crate::history::ReferenceTime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Guarantee {
-    /// Case: Certified transaction. Violation: A certified transaction is not stored at its
-    /// position with its time and result, or a stored block differs from the committed one. A
-    /// validator with an intact disk finds that its log lacks a vote. It is always judged.
     Durability,
-    /// Case: Honest commit. Violation: Honest validators commit different headers at one height, or
-    /// two headers each have enough honest commit votes for a certificate with the liars'. An
-    /// honest validator signs conflicting votes, votes in a view that it has left or in an epoch
-    /// whose log it lost, or hides a certificate in a `NewView`. It is always judged.
     Agreement,
-    /// Case: Block. Violation: A block's time is not after its parent's. It is always judged.
     MonotonicTime,
-    /// Case: Block. Violation: A block's time is outside the honest timestamps signed for it. It is
-    /// always judged.
     HonestTimeRange,
-    /// Case: Block. Violation: A block's time is over 50 ms from the median honest clock reading,
-    /// or in an untimely block from the range of the readings. Assumptions: No honest source was
-    /// over 20 ms off in the last 10 s.
     TimeAccuracy,
-    /// Case: Block. Violation: A block's time is over 50 ms from the moment of the median honest
-    /// clock reading by stake, in an untimely block too. A punctual vote for the block's close
-    /// counts instead of a later one. A minority's cutoff block is compared with the honest cutoff
-    /// votes, and fails if its close is `complete`. A minority's earlier block also fails unless it
-    /// counts a bid and the next close is `missed`. Assumptions: Those of `time_accuracy`, and the
-    /// block closed after the chain's first commit.
     MedianAccuracy,
-    /// Case: Outage. Violation: A block closes and commits while the faults leave no connected
-    /// quorum. It is always judged.
     QuorumRequired,
-    /// Case: Position or balance. Violation: A transaction has two positions, or one after its
-    /// expiry or after a final `refused` or `expired`. A balance of the 16 busiest accounts differs
-    /// from the sum of their applied transfers. Balances are judged if every transaction has an
-    /// answer.
     AtMostOnce,
-    /// Case: Reconnection of an honest quorum. Violation: No new block within the limit of
-    /// `checker::progress`. The time to set up sessions and to replace Byzantine leaders counts.
-    /// It is always judged.
     Recovery,
-    /// Case: Batch. Violation: A block holds a batch that no honest validator held by the block's
-    /// time. It is always judged.
     NoBackdating,
-    /// Case: Bid, sealed or not, that reached a validator with stake by the safe lead: the longest
-    /// one-way delay plus 87.5 ms. An extended auction is judged at its first and its last cutoff.
-    /// Violation: It is refused, lost or late, whatever the status of the close. Assumptions: That
-    /// validator, and over `f` stake in all, is honest and not late from then to the cutoff. That
-    /// stake also has no kill or clock step until the close commits, unless the close is `complete`
-    /// and no honest validator is late. The validators that are not late, Byzantine ones included,
-    /// are a quorum. Sources are accurate. No fault held up the auction's creation until the last
-    /// second. A configuration update counts as such a fault for 5 s if the creation found no
-    /// sealing key. If the creation failed without a fault, its bids are violations.
     TimelyInclusion,
-    /// Case: Bid that an honest validator accepted by the safe lead, if the close confirms that
-    /// validator, also after an extension. Violation: It is lost or late, so the close is a wrong
-    /// answer. Assumptions: Sources are accurate.
     ConfirmedInclusion,
-    /// Case: Block. Violation: A block's time is not within 5 ms after its close although an honest
-    /// quorum read its clocks by then, or over 1% of the judged blocks are later than that, or a
-    /// block skips such a close. Assumptions: Sources are accurate, and an honest quorum is not
-    /// late.
     BoundedInfluence,
-    /// Case: Gap between commits. Violation: It exceeds the same limit plus one view timeout per
-    /// reachable Byzantine leader: 400 ms and three of the longest round trips, growing by half
-    /// from the fifth view in a row, plus 400 ms and two round trips if a cutoff is uncommitted.
-    /// Shares of the capacity are left to `[expect]`. It is always judged.
     FairCapacity,
-    /// Case: Released share. Violation: An honest validator sends a partial signature for an
-    /// auction before an honest validator has committed its closing. It is always judged.
     BidSecrecy,
-    /// Case: Honest validator. Violation: An honest validator is penalized. Assumptions: Honest
-    /// sources stayed within 20 ms, or started so and only drifted, at up to 50 ppm.
     NoFalsePenalty,
 }
 

@@ -1,7 +1,4 @@
-//! The result of a run.
-//!
-//! A field that does not apply is null. Counts of transactions, auctions and penalties cover the
-//! whole run.
+//! The result of a run. docs/reports.md defines the fields.
 
 mod guarantee;
 
@@ -23,140 +20,72 @@ const MAX_DETAILS_PER_GUARANTEE: usize = 10;
 pub struct Report {
     pub seed: u64,
     pub validator_count: usize,
-    /// With `committed_tx_per_s`: transactions scheduled, and certificates verified by a client,
-    /// within the measured period.
     pub offered_tx_per_s: f64,
     pub committed_tx_per_s: f64,
     pub certified_count: u64,
-    /// Transactions that were refused (`refused_count`, which includes those past a client's
-    /// in-flight limit), expired (`expired_count`), or had no answer 10 s after their expiry.
     pub uncertified_count: u64,
     pub refused_count: u64,
     pub expired_count: u64,
-    /// Transfers with a certified result other than `applied`.
     pub failed_transfer_count: u64,
     /// The share of the measured period's transactions that the latency figures leave out.
     pub uncertified_percent: Option<f64>,
-    /// This field and the following ones: from the *scheduled* send time to the verified
-    /// certificate, over certified transactions.
     pub latency_mean_ms: Option<f64>,
     pub latency_p50_ms: Option<f64>,
     pub latency_p99_ms: Option<f64>,
     pub latency_p999_ms: Option<f64>,
     pub latency_max_ms: Option<f64>,
-    /// The largest p99 among the transactions scheduled in one second of the measured period.
     pub worst_second_latency_p99_ms: Option<f64>,
     pub bid_uncertified_percent: Option<f64>,
-    /// With `bid_uncertified_percent`: for the bids scheduled in the last second before their
-    /// cutoff.
     pub bid_latency_p99_ms: Option<f64>,
-    /// For the same bids: from the send to the first acceptance by an honest validator.
-    pub bid_acceptance_p99_ms: Option<f64>,
-    /// `send_lateness_p99_ms` for the same bids.
-    pub bid_send_lateness_p99_ms: Option<f64>,
-    /// The generator's own share of the latency: from the scheduled to the actual send time.
     pub send_lateness_p99_ms: Option<f64>,
-    /// With `peak_latency_p50_ms`, `peak_latency_p99_ms`, `peak_uncertified_percent`: goodput, the
-    /// latency of certified transactions and the share of the others, in the load segment with the
-    /// highest rate. The goodput excludes the segment's first median latency.
     pub peak_committed_tx_per_s: Option<f64>,
     pub peak_uncertified_percent: Option<f64>,
     pub peak_latency_p50_ms: Option<f64>,
     pub peak_latency_p99_ms: Option<f64>,
-    /// With `final_uncertified_count`: for the transactions of the last load segment.
     pub final_latency_p99_ms: Option<f64>,
     pub final_uncertified_count: Option<u64>,
-    /// With `block_interval_mean_ms`: blocks that closed in the measured period, and the mean
-    /// distance of their times.
     pub block_count: u64,
     pub block_interval_mean_ms: Option<f64>,
-    /// From a block's close to its first honest commit.
     pub commit_lag_p50_ms: Option<f64>,
-    /// Between the first honest commits of successive blocks.
     pub max_commit_gap_ms: Option<f64>,
-    /// From the end of a gap of over three intervals and 350 ms until the lag is within one
-    /// interval of its earlier value; 0 without such a gap.
     pub backlog_drain_max_ms: Option<f64>,
-    /// From the launch on a wiped or restored disk to the first vote in a new epoch, or
-    /// else to the end of the run.
     pub rejoin_max_ms: Option<f64>,
-    /// How often an honest validator skipped blocks by state sync or after a repair.
     pub restore_count: u64,
-    /// Regular closes without a block.
     pub missed_close_count: u64,
     pub view_change_count: u64,
     pub epoch_change_count: u64,
-    /// Honest votes that contradict earlier ones. Each is a violation, unless the disk was
-    /// restored.
     pub conflicting_vote_count: u64,
-    /// From the reconnection of an honest quorum to the first commit certificate for a block closed
-    /// after it. If time votes went on meanwhile, because only the liars' votes were missing, to
-    /// the first commit of any block. A restarted validator counts from the end of its replay.
     pub recovery_max_ms: Option<f64>,
-    /// The longest recovery, less what its limit allows beyond 2 s.
     pub recovery_net_max_ms: Option<f64>,
-    /// From the launch of a restarted honest validator to its first commit, replay included.
     pub restart_max_ms: Option<f64>,
-    /// Block time against the reference time at which the median honest validator read its clock
-    /// for that block.
     pub time_error_max_ms: Option<f64>,
-    /// Latest minus earliest honest timestamp for a block's close. In a timely block, a validator
-    /// that the scenario had paused is left out.
     pub leader_influence_p99_ms: Option<f64>,
-    /// Between synchronized honest corrected clocks.
     pub clock_spread_max_ms: Option<f64>,
-    /// Between the reference times of those readings.
     pub close_spread_p99_ms: Option<f64>,
-    /// With `cutoff_influence_max_ms`, `cutoff_spread_max_ms`: for the blocks of cutoff closes: the
-    /// time error, the distance of the block's time from the close, and the close spread of the
-    /// honest votes that are dated before the cutoff.
     pub cutoff_time_error_max_ms: Option<f64>,
     pub cutoff_influence_max_ms: Option<f64>,
     pub cutoff_spread_max_ms: Option<f64>,
-    /// With `silent_validator_count`: faults that began, and validators that recorded nothing in
-    /// the measured period.
     pub injected_fault_count: u64,
     pub silent_validator_count: usize,
-    /// With `untimely_auction_count`: those for which the scenario's faults broke the assumptions
-    /// of `bounded_influence` and of `timely_inclusion`.
     pub untimely_block_count: u64,
-    /// Blocks that `median_accuracy` compared only with the votes at their close.
     pub minority_block_count: u64,
-    /// With `stall_max_ms`: events that an honest validator handled 20 ms or more after they were
-    /// due.
     pub stall_count: u64,
     pub stall_max_ms: Option<f64>,
-    /// With `slow_sync_max_ms`: log syncs that took 20 ms or more.
     pub slow_sync_count: u64,
     pub slow_sync_max_ms: Option<f64>,
-    /// With `missed_cutoff_close_count`: auctions that were created, sealed or not, and those with
-    /// no block from the close before their cutoff that is dated before it.
     pub auction_count: u64,
     pub untimely_auction_count: u64,
     pub missed_cutoff_close_count: u64,
-    /// With `degraded_auction_count`: auctions whose last cutoff close the ledger itself states as
-    /// `missed`, and as `degraded`.
     pub flagged_auction_count: u64,
     pub degraded_auction_count: u64,
-    /// Honest validators that a result lists as unconfirmed, summed over the auctions.
     pub unconfirmed_honest_count: u64,
-    /// Bids that did not count although an honest validator accepted them by the safe lead.
     pub missed_accepted_bid_count: u64,
-    /// Bids sent by the safe lead that an honest validator refused, and that none accepted by the
-    /// safe lead. It omits refusals before signature verification.
     pub refused_timely_bid_count: u64,
-    /// The shortest lead at and above which every probe bid counted, from every region.
     pub safe_lead_ms: Option<f64>,
-    /// Bids, probes or not, that were sent by the safe lead of `timely_inclusion` and were refused,
-    /// lost or late.
     pub missed_bid_count: Option<u64>,
-    /// Probe bids and backdated bids created after the cutoff, by the reference clock, that
-    /// counted.
     pub late_bids_counted: Option<u64>,
-    /// With `penalized_honest_count`: validators that were penalized at any time.
     pub penalized_liar_count: usize,
     pub penalized_honest_count: usize,
-    /// From the start of the warm-up until every Byzantine validator has been penalized.
     pub all_liars_penalized_ms: Option<f64>,
     #[serde(flatten)]
     pub stages: StageFigures,
@@ -169,9 +98,6 @@ pub struct Report {
     #[serde(flatten)]
     pub cases: CaseCounts,
     pub violation_count: u64,
-    /// With `violation_count`: a list of `{guarantee, detail, stalls}` with the first ten of each
-    /// guarantee, and the count of all. `stalls` has the five longest stalls and slow syncs during
-    /// a timing violation.
     pub violations: Vec<Violation>,
     /// Missed `[expect]` bounds, and failures of the run such as a validator that exited.
     pub failures: Vec<String>,
@@ -180,10 +106,6 @@ pub struct Report {
 /// The mean duration of each stage from a submission to its commit, in order, and then the p99s.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct StageFigures {
-    /// This field and the following ones: the mean time from the scheduled send time to the block's
-    /// time, and from there at an honest validator to the proposal's arrival, the end of execution,
-    /// the prepare vote, the prepare certificate, the commit vote and the commit. All but the first
-    /// also have a `stage_NAME_p99_ms`.
     pub stage_inclusion_ms: Option<f64>,
     pub stage_proposal_ms: Option<f64>,
     pub stage_execution_ms: Option<f64>,
@@ -202,43 +124,28 @@ pub struct StageFigures {
 /// Sealing keys and sealed auctions, warm-up included.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct SealingFigures {
-    /// Block time from the start of a key generation or reshare to its confirmation.
     pub key_generation_max_ms: Option<f64>,
-    /// With `extension_count`, `valid_sealed_bid_count`: of the sealed auctions. One that is
-    /// voided, or has no result 5 s after it closed, is a failure.
     pub settled_auction_count: Option<u64>,
     pub extension_count: Option<u64>,
     pub valid_sealed_bid_count: Option<u64>,
-    /// From a sealed auction's cutoff to the first honest commit of its result.
     pub result_max_ms: Option<f64>,
 }
 
 /// What the Byzantine validators did, warm-up included. `None` if it never happened.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct AttackFigures {
-    /// With `two_faced_split_count`: shifted time votes that liars sent, and how often one divided
-    /// the honest validators anew.
     pub false_time_vote_count: Option<u64>,
     pub two_faced_split_count: Option<u64>,
-    /// With `false_evidence_count`: false reports that the ledger applied, and false evidence that
-    /// it executed.
     pub false_report_count: Option<u64>,
     pub false_evidence_count: Option<u64>,
-    /// With `omitted_bid_count`, `backdating_attempt_count`: cutoff blocks that committed with the
-    /// Byzantine leader's votes; bids that all the honest votes that it held would have included
-    /// and that became late; the leader's own bids, made after the cutoff, that are on the chain.
     pub attacked_cutoff_count: Option<u64>,
     pub omitted_bid_count: Option<u64>,
     pub backdating_attempt_count: Option<u64>,
-    /// With `cutoff_equivocation_count`, `false_cutoff_report_count`, `false_missing_count`:
-    /// attacks on the cutoff round. Invented batches count in `junk_vote_count`, hidden ones in
-    /// `selective_batch_count`, and two for one slot in `conflicting_batch_count`.
     pub withheld_cutoff_vote_count: Option<u64>,
     pub cutoff_equivocation_count: Option<u64>,
     pub false_cutoff_report_count: Option<u64>,
     pub false_missing_count: Option<u64>,
     pub conflicting_batch_count: Option<u64>,
-    /// This field and the following ones: how often the other behaviours acted.
     pub equivocation_count: Option<u64>,
     pub stale_view_start_count: Option<u64>,
     pub withheld_proposal_count: Option<u64>,
@@ -257,11 +164,8 @@ pub struct AttackFigures {
     pub false_queue_delay_count: Option<u64>,
     pub replaced_vote_count: Option<u64>,
     pub rejoin_attempt_count: Option<u64>,
-    /// With `future_vote_count`: proposals for which a Byzantine leader looked for a future-dated
-    /// honest vote, and those that hold one.
     pub future_vote_attempt_count: Option<u64>,
     pub future_vote_count: Option<u64>,
-    /// Withheld or false steps of key generation and opening.
     pub sealing_attack_count: Option<u64>,
     pub forged_transaction_count: Option<u64>,
 }
@@ -271,21 +175,13 @@ pub struct AttackFigures {
     Clone, Debug, Default, PartialEq, Serialize, borsh::BorshSerialize, borsh::BorshDeserialize,
 )]
 pub struct Resources {
-    /// With `validator_written_mb_per_s`, `stolen_cpu_cores`: mean per running validator, from
-    /// `/proc`. The last is the CPU time that a hypervisor withheld from its machine.
     pub validator_cpu_cores: Option<f64>,
     pub stolen_cpu_cores: Option<f64>,
-    /// `thread_NAME_cpu_percent` and `thread_NAME_wait_percent`: the share of one core for which the
-    /// threads of that name ran, and waited for a CPU.
+    /// `thread_NAME_cpu_percent` and `thread_NAME_wait_percent`.
     #[serde(flatten)]
     pub thread_figures: BTreeMap<String, f64>,
-    /// With `validator_rss_growth_mb`: the largest peak resident set of any validator process, and
-    /// the most that one grew in the second half of its run.
     pub validator_rss_max_mb: Option<f64>,
     pub validator_rss_growth_mb: Option<f64>,
-    /// With `validator_sent_max_mb_per_s`, `wide_area_sent_mb_per_s`: peer packets with their
-    /// headers: the mean per validator, the busiest validator, and the mean to other regions. A
-    /// simulation counts only honest validators.
     pub validator_sent_mb_per_s: Option<f64>,
     pub wide_area_sent_mb_per_s: Option<f64>,
     pub validator_sent_max_mb_per_s: Option<f64>,
@@ -293,19 +189,12 @@ pub struct Resources {
     pub validator_sent_packets_per_s: Option<f64>,
     pub dropped_packet_percent: Option<f64>,
     pub validator_written_mb_per_s: Option<f64>,
-    /// With `validator_disk_growth_mb_per_s`: the largest data directory, and the largest growth of
-    /// its peak from the third quarter of the run to the last.
     pub validator_disk_max_mb: Option<f64>,
     pub validator_disk_growth_mb_per_s: Option<f64>,
-    /// With `archive_unconfirmed_max_blocks`, `archive_cpu_cores`: the age of an archive's last
-    /// block; its blocks that are not confirmed yet; the mean CPU use. For an archive that starts
-    /// late, from when it has caught up.
     pub archive_lag_max_ms: Option<f64>,
     pub archive_unconfirmed_max_blocks: Option<f64>,
-    /// The slowest late archive's rate, from its start until its last block is under 2 s old.
     pub archive_catch_up_tx_per_s: Option<f64>,
     pub archive_cpu_cores: Option<f64>,
-    /// With `host_cpu_cores`: the `dalton-bench run` process, and the whole host.
     pub generator_cpu_cores: Option<f64>,
     pub host_cpu_cores: Option<f64>,
     /// The signatures in peers' batches that an honest validator verified, in a simulation.
@@ -314,8 +203,6 @@ pub struct Resources {
     /// See [`dalton_client::SubmitterStatistics`]. These include the warm-up.
     pub client_resend_count: Option<u64>,
     pub client_diverted_count: Option<u64>,
-    /// From the send of a copy to the arrival of its refusal, less the round trip to that
-    /// validator.
     pub refusal_delay_max_ms: Option<f64>,
 }
 

@@ -3,7 +3,6 @@
 //! Sender threads sign each transaction at its send time and never wait for an answer. Latency
 //! counts from the scheduled time, so a late sender can only make the figures worse.
 
-use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,7 +20,7 @@ use crate::client_routes::list_routes;
 use crate::history::{Outcome, Position, Purpose, ReferenceTime, TransactionRecord};
 use crate::plan::Plan;
 use crate::scenario::SealedAuctionConfig;
-use crate::workload::{Accounts, Request, TransactionFactory, Workload, list_auction_requests};
+use crate::workload::{Accounts, Request, TransactionFactory, Workload};
 
 /// The load per sender thread, and per thread of the clients' runtime. It takes a sixth of a core,
 /// which a thread still gets on a saturated host.
@@ -33,21 +32,6 @@ const MIN_SLEEP: Duration = Duration::from_millis(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Selects the clients, or the sealed auctions, of one sender thread.
-#[derive(Clone, Copy)]
-struct ThreadShare {
-    origin: ReferenceTime,
-    thread_index: usize,
-    thread_count: usize,
-}
-
-type SendRequests = fn(
-    &Generator,
-    &TransactionFactory<PrivateKey>,
-    ThreadShare,
-    &mpsc::UnboundedSender<TransactionRecord>,
-);
-
 fn find_sealed_auction(request: &Request) -> Option<u32> {
     match request.purpose {
         Purpose::SealedBid { auction, .. } | Purpose::SealedProbeBid { auction, .. } => {
@@ -57,12 +41,11 @@ fn find_sealed_auction(request: &Request) -> Option<u32> {
     }
 }
 
-/// Each sender thread draws the whole workload, so threads beyond the cores only add work.
 fn get_thread_count(plan: &Plan) -> usize {
     let load = &plan.scenario.load;
     let rates = load.segments.iter().map(|segment| segment.tx_per_s);
     let thread_count = (rates.fold(load.tx_per_s, f64::max) / TX_PER_S_PER_THREAD).ceil() as usize;
-    thread_count.clamp(1, std::thread::available_parallelism().map_or(1, NonZero::get))
+    thread_count.clamp(1, 64)
 }
 
 pub(super) fn create_runtime(plan: &Plan) -> Result<Runtime> {
@@ -135,22 +118,33 @@ impl Generator {
         // The workload bounds the channel: every record is kept in any case.
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let key_fetcher = tokio::spawn(fetch_sealing_keys(shared.clone(), origin));
-        let spawn_sender = |send_requests: SendRequests, thread_index, thread_count| {
-            let (shared, sender) = (shared.clone(), sender.clone());
-            let share = ThreadShare { origin, thread_index, thread_count };
-            let builder = std::thread::Builder::new().name("sender".to_owned());
-            builder
-                .spawn(move || send_requests(&shared.0, &shared.1, share, &sender))
-                .context("cannot start a sender thread")
+        // The last threads seal the bids, whose pairings must not delay the other requests.
+        let select_thread = move |request: &Request| match find_sealed_auction(request) {
+            Some(auction) => thread_count + auction as usize % MAX_SEALING_THREAD_COUNT,
+            None => usize::from(request.client) % thread_count,
         };
-        for thread_index in 0..thread_count {
-            spawn_sender(Self::send_unsealed_requests, thread_index, thread_count)?;
-        }
-        // The pairings of sealed bids must not delay the other requests.
         let auction_count = shared.0.plan.scenario.iter_sealed_auctions().count();
-        let sealing_thread_count = auction_count.min(MAX_SEALING_THREAD_COUNT);
-        for thread_index in 0..sealing_thread_count {
-            spawn_sender(Self::send_sealed_bids, thread_index, sealing_thread_count)?;
+        for thread_index in 0..thread_count + auction_count.min(MAX_SEALING_THREAD_COUNT) {
+            let (shared, sender) = (shared.clone(), sender.clone());
+            let send_requests = move || {
+                let (generator, factory) = &*shared;
+                let requests = Workload::new(generator.plan.clone(), origin)
+                    .filter(|request| select_thread(request) == thread_index)
+                    .filter(|request| generator.clients[usize::from(request.client)].is_some())
+                    .take_while(|_| !sender.is_closed());
+                if thread_index >= thread_count {
+                    return generator.send_sealed_bids(factory, requests, &sender);
+                }
+                for request in requests {
+                    generator.send_request(
+                        &request,
+                        || factory.create_transaction(&request),
+                        &sender,
+                    );
+                }
+            };
+            let builder = std::thread::Builder::new().name("sender".to_owned());
+            builder.spawn(send_requests).context("cannot start a sender thread")?;
         }
         drop(sender);
         let mut records = Vec::new();
@@ -161,39 +155,14 @@ impl Generator {
         Ok(records)
     }
 
-    fn send_unsealed_requests(
-        &self,
-        factory: &TransactionFactory<PrivateKey>,
-        share: ThreadShare,
-        records: &mpsc::UnboundedSender<TransactionRecord>,
-    ) {
-        let mut is_own_client = vec![false; self.clients.len()];
-        let local_indexes = (0..self.clients.len()).filter(|&index| self.clients[index].is_some());
-        for index in local_indexes.skip(share.thread_index).step_by(share.thread_count) {
-            is_own_client[index] = true;
-        }
-        let requests = Workload::new(self.plan.clone(), share.origin)
-            .filter(|it| is_own_client[usize::from(it.client)] && find_sealed_auction(it).is_none())
-            .take_while(|_| !records.is_closed());
-        for request in requests {
-            self.send_request(&request, || factory.create_transaction(&request), records);
-        }
-    }
-
     /// Seals each bid once its auction's key is known. One process stands for thousands of bidders, so
     /// their pairings would otherwise make the last second's bids late.
     fn send_sealed_bids(
         &self,
         factory: &TransactionFactory<PrivateKey>,
-        share: ThreadShare,
+        requests: impl Iterator<Item = Request>,
         records: &mpsc::UnboundedSender<TransactionRecord>,
     ) {
-        let is_own_auction = |auction| auction as usize % share.thread_count == share.thread_index;
-        let requests = list_auction_requests(&self.plan, share.origin)
-            .into_iter()
-            .filter(|request| find_sealed_auction(request).is_some_and(is_own_auction))
-            .filter(|request| self.clients[usize::from(request.client)].is_some())
-            .take_while(|_| !records.is_closed());
         std::thread::scope(|scope| {
             let (sender, bids) = std::sync::mpsc::channel();
             scope.spawn(move || {

@@ -70,8 +70,7 @@ pub fn run_node(config_file: &Path) -> Result<()> {
             FaultFollower { plan, index, directory, links, clock, applied_count: None }.start();
         }
         let now = clock.read_clocks();
-        let has_faults = !plan.scenario.faults.is_empty();
-        let sink = FileSink { log, clock, recorded_at: ReferenceTime(0), has_faults };
+        let sink = FileSink { log, clock, recorded_at: ReferenceTime(0) };
         Box::new(Recorder::new(apply_behaviours(validator, &coalition), sink, now))
     };
     let options =
@@ -144,8 +143,6 @@ struct FileSink {
     clock: NodeClock,
     /// Keeps the log in order: each conversion reads the clocks again, with its own error.
     recorded_at: ReferenceTime,
-    /// Whether the process may be killed.
-    has_faults: bool,
 }
 
 impl ObservationSink for FileSink {
@@ -156,18 +153,7 @@ impl ObservationSink for FileSink {
 
     fn record_observation(&mut self, at: ReferenceTime, observation: Observation) {
         self.recorded_at = self.recorded_at.max(at);
-        // The protocol thread makes thousands of these per second, and a write can wait for the disk.
-        let can_buffer = match observation {
-            Observation::BatchArrival { .. } => true,
-            Observation::BidAccepted(_) | Observation::BidRefused(_) => !self.has_faults,
-            _ => false,
-        };
-        let record = (self.recorded_at, observation);
-        let result = if can_buffer {
-            self.log.buffer_record(&record)
-        } else {
-            self.log.append_record(&record)
-        };
+        let result = self.log.append_record(&(self.recorded_at, observation));
         exit_on_error(result.context("cannot write the observation log"));
     }
 }

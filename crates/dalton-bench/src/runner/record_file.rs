@@ -1,9 +1,9 @@
-//! Append-only files of Borsh records.
+//! Append-only files of Borsh records, each of which is handed to the kernel in one write.
 //!
 //! A process writes only files that it has created, so a record that SIGKILL has torn is the last.
 
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 
@@ -11,23 +11,15 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{decode, encode};
 
-pub(super) struct RecordWriter<T>(BufWriter<File>, PhantomData<T>);
+pub(super) struct RecordWriter<T>(File, PhantomData<T>);
 
 impl<T: BorshSerialize> RecordWriter<T> {
     pub(super) fn create(path: &Path) -> Result<Self> {
         let file = File::create_new(path);
-        let file = file.with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self(BufWriter::with_capacity(64 << 10, file), PhantomData))
+        Ok(Self(file.with_context(|| format!("cannot create {}", path.display()))?, PhantomData))
     }
 
-    /// Hands `record`, and all before it, to the kernel.
     pub(super) fn append_record(&mut self, record: &T) -> io::Result<()> {
-        self.buffer_record(record)?;
-        self.0.flush()
-    }
-
-    /// SIGKILL can lose `record` until the next [`Self::append_record`].
-    pub(super) fn buffer_record(&mut self, record: &T) -> io::Result<()> {
         self.0.write_all(&encode(&encode(record)))
     }
 }
@@ -78,7 +70,7 @@ mod tests {
         let mut writer = RecordWriter::create(&path).unwrap();
         [1_u64, 2].iter().for_each(|record| writer.append_record(record).unwrap());
         for length in (0..=24).rev() {
-            writer.0.get_ref().set_len(length).unwrap();
+            writer.0.set_len(length).unwrap();
             let records: Vec<u64> =
                 RecordReader::open(&path).unwrap().map(Result::unwrap).collect();
             assert_eq!(records, [1, 2][..length as usize / 12]);

@@ -30,11 +30,9 @@ const BURST_DURATION_S: f64 = 1.2;
 pub struct ChaosConfig {
     /// The least and the greatest.
     validator_count: [u8; 2],
-    /// A burst is up to four faults within 1.2 s.
     max_burst_count: u16,
     /// The end of the measured period, which has no faults.
     healed_s: f64,
-    /// Tables as in `[[byzantine]]`, without `validators`. The liars of a seed get one to three.
     behaviours: Vec<Behaviour>,
     /// A larger cluster has no sealed auctions, whose key generation dominates its CPU time.
     max_sealing_validator_count: Option<u8>,

@@ -1,4 +1,4 @@
-//! The TOML scenario format. `docs/testing.md` has an example.
+//! The TOML scenario format, which docs/scenarios.md describes.
 //!
 //! Times ending in `_s` are relative to the start of the measured period, so the warm-up has
 //! negative times.
@@ -48,7 +48,6 @@ pub struct Scenario {
     pub block_interval_ms: u64,
     /// `None` selects the default of the genesis parameters.
     pub snapshot_interval_blocks: Option<u64>,
-    /// No effect: token buckets limit the owners.
     pub batch_quota_bytes: Option<u32>,
     pub capacity: Option<dalton_types::Capacity>,
     pub validators: ValidatorsConfig,
@@ -63,15 +62,10 @@ pub struct Scenario {
     pub auctions: Vec<AuctionConfig>,
     /// Simulated validators generate sealing keys only if there is one.
     pub sealed_auctions: Vec<SealedAuctionConfig>,
-    /// They must leave a connected quorum at the end, from which the chain is read back.
     pub faults: Vec<FaultConfig>,
-    /// Their validators must together hold under a third of the stake. Several tables give a
-    /// validator several behaviours.
     pub byzantine: Vec<ByzantineConfig>,
     pub chaos: Option<ChaosConfig>,
-    /// Bounds on report fields, by field name. A null field fails. A maximum on a latency also
-    /// fails if a transaction of that figure was not certified, unless that share or count has a
-    /// maximum too.
+    /// Bounds on report fields, by field name.
     pub expect: BTreeMap<String, Bounds>,
     /// The guarantees and `expect` fields that a known issue breaks. Only the tests read this.
     pub expected_failures: BTreeSet<String>,
@@ -163,16 +157,9 @@ pub struct ValidatorsConfig {
     pub max_execution_ms: f64,
     /// The limit of each direction, which all of a validator's peer links share.
     pub bandwidth_mbit_per_s: Option<f64>,
-    /// In the simulator, a sent packet that would wait longer for `bandwidth_mbit_per_s` is dropped.
-    pub egress_queue_ms: f64,
-    /// Confines the validators of a machine to this many of its CPUs, which they share. In the
-    /// simulator each validator has this many, and every thread's work takes time.
+    /// Confines the validators of a machine to this many of its CPUs, which they share.
     pub cpu_count: Option<usize>,
-    /// With `cpu_count` in the simulator, the CPU time that a packet costs outside the validator,
-    /// such as in a tunnel.
-    pub packet_overhead_us: f64,
-    /// This many views from the first have a Byzantine leader, which `cutoff_attack` needs. The
-    /// runner searches for a chain name with that leader order. A third of the stake allows 10.
+    /// This many views from the first have a Byzantine leader.
     pub byzantine_leader_count: u8,
     /// One of these leads the first view after those of `byzantine_leader_count`.
     pub first_leader: Selector,
@@ -196,9 +183,7 @@ impl Default for ValidatorsConfig {
             fsync_latency_ms: 0.0,
             max_execution_ms: 0.0,
             bandwidth_mbit_per_s: None,
-            egress_queue_ms: dalton_emulation::MAX_QUEUE_DELAY.as_millis() as f64,
             cpu_count: None,
-            packet_overhead_us: 0.0,
             byzantine_leader_count: 0,
             first_leader: Selector::All,
             verify_all_signatures: true,
@@ -228,8 +213,6 @@ pub struct ClockConfig {
     pub validators: Selector,
     pub offset_ms: Option<Spread>,
     pub drift_ppm: Option<Spread>,
-    /// At this interval the accumulated drift returns to zero, and the source's error bound to the
-    /// magnitude of `offset_ms`.
     pub discipline_interval_s: Option<f64>,
 }
 

@@ -1,8 +1,4 @@
 //! The `[network]` table.
-//!
-//! The keys act on single packets between validators, below the transport. Clients see only the
-//! delays. Sizes include 28 bytes of IP and UDP headers, and each bandwidth limit has a queue of
-//! 100 ms.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +12,6 @@ use super::{ScenarioError, check_range};
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkConfig {
-    /// `"local"` (no delay), `"reference"`, or a table with `regions` and `round_trip_ms`.
     #[serde(deserialize_with = "deserialize_topology")]
     pub topology: Topology,
     /// Each packet is delayed by a further uniform amount of up to this.

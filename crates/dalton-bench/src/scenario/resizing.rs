@@ -2,9 +2,6 @@
 //!
 //! Each validator of the file becomes a *group* of validators with its region, stake, behaviours and
 //! faults. So a fault that takes the quorum from the small cluster takes it from the large one too.
-//!
-//! Every selector then selects whole groups, but `restake` and a behaviour's `target` still name
-//! one validator. Bandwidth limits and the load do not change.
 
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 

@@ -14,14 +14,12 @@ pub struct SealedAuctionConfig {
     /// The number of auctions with this cutoff, each with the same bidders.
     pub auction_count: u32,
     pub bidder_count: u32,
-    /// Bids are spread evenly from 1.4 s after the creation to 1.4 s before the cutoff.
     pub bids_per_bidder: u32,
     /// Of the default outage rule. 0 selects the rule `close`.
     pub extension_ms: u64,
     /// One sealed probe bid per region is created at each of these times before the cutoff.
     pub leads_ms: Vec<i32>,
     /// The share of the book that is sent or amended between 1 s and the safe lead before the cutoff.
-    /// Every second one amends a bid that was sent at the usual time.
     pub last_second_percent: f64,
     /// The share of the book that one client per region sends. The rest is spread over all clients.
     pub gateway_percent: f64,

@@ -3,16 +3,6 @@
 //! Time advances in windows no longer than the shortest delay between two shards of validators, so
 //! the shards of a window run in parallel and a seed still replays exactly. Faults, link changes
 //! and clients are handled between windows. Only signature verification takes CPU time.
-//!
-//! | Part | Model |
-//! | --- | --- |
-//! | Computation | Two workers verify peers' batches, in 0.5 ms per group and 4.6 µs per signature, times 1 to 1.5. Nothing else takes time, and the simulator reports no CPU time or memory |
-//! | Network | Each packet passes the link model that `run` uses too. A killed validator's host answers with ICMP errors, and a paused one's socket buffers 416 KiB. |
-//! | TLS | A substitute with the same handshake flights and packet overhead, and no encryption |
-//! | Disks | A log entry takes 0.3 to 2.6 ms, plus any injected latency, and up to 20 ms of that again for the frame's copy. A kill is a power loss, which keeps a random part of what was not synced. |
-//! | Close timers | 0.1 to 0.25 ms late |
-//! | Signatures | A cheap stand-in that binds the key and the message |
-//! | Start | Validators start 4 s before the warm-up |
 
 mod chain;
 mod clients;

@@ -220,9 +220,7 @@ impl Mock {
             | Query::ReplicationStatus
             | Query::BookedBalance { .. }
             | Query::AccountStatement { .. } => Reply::Failed(QueryError::NotRetained),
-            Query::ClockStatus | Query::WitnessedAuction(_) => {
-                Reply::Failed(QueryError::Unavailable)
-            }
+            Query::ClockStatus => Reply::Failed(QueryError::Unavailable),
             Query::State { .. }
             | Query::BlockContent { .. }
             | Query::AuctionHistory { .. }

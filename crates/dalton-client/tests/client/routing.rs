@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dalton_client::protocol::{Reply, encode_frame};
 use dalton_client::{Client, Outcome};
-use dalton_types::{AuctionId, Operation, ValidatorIndex, encode};
+use dalton_types::{AuctionId, ValidatorIndex};
 use tokio::time::timeout;
 
 use crate::mock::*;
@@ -123,22 +123,4 @@ async fn connection_dropped_within_a_frame_is_replaced_before_the_keepalive_time
     let submission = client.submit(cluster.sign_transfer(100_000));
     let result = timeout(DROPPED_CONNECTION_TIMEOUT, submission).await;
     result.expect("the submission waits on a connection with an incomplete frame").unwrap();
-}
-
-#[tokio::test]
-async fn a_bid_overtakes_the_unsent_transfers_of_its_connection() {
-    let mut cluster = Cluster::start(&[1]).await;
-    cluster.disable_resend_timeout();
-    let client = cluster.create_client();
-    let bid =
-        Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 0, version: 1, payload: vec![] };
-    let bid = cluster.ledger.chain.sign_operation(1, START_TIME_MS.add_ms(100_000), bid);
-    let transfers: Vec<_> = (0..1000).map(|_| cluster.sign_transfer(100_000)).collect();
-    // The runtime has one thread, so nothing is written during this loop.
-    for transaction in transfers.iter().chain([&bid]) {
-        assert!(client.try_submit(transaction.clone(), Default::default(), |_| {}).is_ok());
-    }
-    wait_until(|| cluster.count_submissions()[0] > transfers.len()).await;
-    let expected = [&bid].into_iter().chain(&transfers).map(encode);
-    assert!(cluster.mocks[0].get_submissions().into_iter().take(1001).eq(expected));
 }

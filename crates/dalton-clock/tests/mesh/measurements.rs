@@ -1,4 +1,4 @@
-//! Prints the figures in `journal/figures-of-earlier-releases.md`.
+//! Prints the figures in `docs/time.md`.
 
 use std::time::Instant;
 

@@ -32,7 +32,7 @@ impl<A: Application> Replica<A> {
         }
         // Without a backlog, an entry waits for the sync in progress and then for its own.
         let sync_delay = get_age(self.env.outbox.get_oldest_withheld_time()) / 2;
-        let check_delay = self.batches.get_verification_delay(&self.env);
+        let check_delay = get_age(self.batches.pool.find_oldest_verification_start());
         let input_delay = self.env.get_input_delay();
         self.env.queue_delay =
             check_delay.max(sync_delay).max(input_delay).max(self.backlog.execution_delay);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use dalton_client_protocol::{ARCHIVE_INDEX, MAX_PROOFS_PER_REPLY, Query, QueryError, Reply};
 use dalton_types::{
-    Anchor, ChainId, ConfigurationProof, GatewayIndex, Height, Parameters, PeerClock, Standing,
-    Timestamp, ValidatorClockStatus, ValidatorEntry, ValidatorIndex, ValidatorStatus,
+    Anchor, ChainId, ConfigurationProof, Height, Parameters, PeerClock, Standing, Timestamp,
+    ValidatorClockStatus, ValidatorEntry, ValidatorIndex, ValidatorStatus,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -21,9 +21,6 @@ pub struct StatusAnswer {
     chain_name: String,
     /// Whether the validator does and holds its full part, so that the next one may go down. Null at an archive.
     is_ready: Option<bool>,
-    /// Present at a gateway, whose `validator` is 32768 plus this.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    gateway: Option<GatewayIndex>,
     #[serde(flatten)]
     status: ValidatorStatus,
 }
@@ -34,7 +31,6 @@ pub async fn get_status(gateway: Arc<Gateway>, _: NoParameters) -> Result<Status
         chain_id: gateway.config.configurations.get_latest().chain_id,
         chain_name: gateway.config.genesis.chain_name.clone(),
         is_ready: get_readiness(&status),
-        gateway: GatewayIndex::from_node_index(status.validator),
         status,
     })
 }

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use dalton_client_protocol::{AuctionCursor, Query, Reply, SignedStatement, StateQuery, Statement};
-use dalton_types::{
-    AuctionId, GatewayIndex, Height, LoanId, PublicKey, Signature, Timestamp, ValidatorIndex,
-};
+use dalton_types::{AuctionId, Height, LoanId, PublicKey, Signature, Timestamp, ValidatorIndex};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -13,14 +11,11 @@ use crate::Gateway;
 use crate::error::{ApiError, ErrorCode};
 use crate::session::describe_unexpected_response;
 
-/// One node's signature. Only the same statement from a third of the stake proves it.
+/// One validator's signature. A client needs the same statement from a third of the stake.
 #[derive(Serialize, JsonSchema)]
 pub struct StatementAnswer {
     pub(super) statement: Statement,
     validator: ValidatorIndex,
-    /// Present if the signer is a gateway, whose claim the statement is.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    gateway: Option<GatewayIndex>,
     signature: Signature,
     /// The latest configuration that the signer knows. It is not signed.
     configuration_number: u64,
@@ -31,8 +26,7 @@ impl Gateway {
         let Reply::Signed(signed) = reply else { return Err(describe_unexpected_response()) };
         let SignedStatement { statement, signature, configuration_number } = *signed;
         let validator = self.config.validator;
-        let gateway = GatewayIndex::from_node_index(validator);
-        Ok(StatementAnswer { statement, validator, gateway, signature, configuration_number })
+        Ok(StatementAnswer { statement, validator, signature, configuration_number })
     }
 
     pub(super) async fn query_state(

@@ -140,7 +140,6 @@ impl Progress {
             let is_bid = transaction.as_ref().is_ok_and(|it| it.get_body().operation.is_bid());
             self.misdirections.push(match stake {
                 _ if host == ARCHIVE_INDEX => Some(Misdirection::Archive),
-                _ if dalton_types::GatewayIndex::from_node_index(host).is_some() => None,
                 None => Some(Misdirection::Removed),
                 Some(Stake(0)) if is_bid => Some(Misdirection::Standby),
                 Some(_) => None,

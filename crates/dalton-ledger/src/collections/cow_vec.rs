@@ -1,7 +1,7 @@
 //! A vector whose clones share every chunk that neither has written since.
 
 use std::io;
-use std::ops::{Index, Range};
+use std::ops::Index;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -69,19 +69,6 @@ impl<T: Copy> CowVec<T> {
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.chunks.iter().flat_map(|chunk| chunk.iter()).take(self.length as usize)
     }
-
-    /// Returns the elements at `indexes` in contiguous parts.
-    pub fn iter_slices(&self, indexes: Range<u32>) -> impl Iterator<Item = &[T]> {
-        let (start, end) = (indexes.start as usize, indexes.end.min(self.length) as usize);
-        (start / CHUNK_LENGTH..end.div_ceil(CHUNK_LENGTH)).map(move |chunk_index| {
-            let offset = chunk_index * CHUNK_LENGTH;
-            &self.chunks[chunk_index][start.saturating_sub(offset)..CHUNK_LENGTH.min(end - offset)]
-        })
-    }
-
-    pub fn extend_from_range(&mut self, source: &Self, indexes: Range<u32>) {
-        source.iter_slices(indexes).for_each(|values| self.extend_from_slice(values));
-    }
 }
 
 impl<T> Index<u32> for CowVec<T> {
@@ -96,12 +83,7 @@ impl<T> Index<u32> for CowVec<T> {
 impl<T: Copy + BorshSerialize> BorshSerialize for CowVec<T> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.length.serialize(writer)?;
-        let mut bytes = Vec::new();
-        self.iter_slices(0..self.length).try_for_each(|values| {
-            bytes.clear();
-            values.iter().try_for_each(|value| value.serialize(&mut bytes))?;
-            writer.write_all(&bytes)
-        })
+        self.iter().try_for_each(|value| value.serialize(writer))
     }
 }
 

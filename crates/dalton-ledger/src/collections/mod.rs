@@ -5,19 +5,14 @@ mod cow_vec;
 mod hash_index;
 mod index_set;
 mod interner;
-mod parallel;
 mod persistent_map;
 mod table;
 
 pub(crate) use cow_vec::CowVec;
 pub(crate) use index_set::IndexSet;
 pub(crate) use interner::{InternedKey, Interner};
-pub(crate) use parallel::{map_ranges, map_tasks, select_thread_count};
 pub(crate) use persistent_map::PersistentMap;
 pub(crate) use table::Table;
-
-/// Enough lookups to overlap their cache misses, and few enough that their lines stay in L1.
-const PASS_LENGTH: usize = 128;
 
 /// Loads `values` into the cache. No branch depends on a value, so the misses overlap.
 pub(crate) fn prefetch_values(values: impl Iterator<Item = u64>) {

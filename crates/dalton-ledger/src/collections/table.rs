@@ -5,7 +5,10 @@ use std::hash::{BuildHasher, Hash};
 use foldhash::quality::RandomState;
 
 use super::hash_index::HashIndex;
-use super::{CowVec, PASS_LENGTH, map_tasks, prefetch_values, select_thread_count};
+use super::{CowVec, prefetch_values};
+
+/// Enough lookups to overlap their cache misses, and few enough that their lines stay in L1.
+const PASS_LENGTH: usize = 128;
 
 /// Only the index depends on the hasher's random seed. So the entries are the same on every
 /// validator, while keys cannot be ground to collide.
@@ -28,23 +31,25 @@ impl<K, V> Table<K, V> {
     }
 }
 
-impl<K: Copy + Eq + Hash + Send + Sync, V: Copy + Send + Sync> Table<K, V> {
+impl<K: Copy + Eq + Hash, V: Copy> Table<K, V> {
     /// Builds the index of `entries`, or returns a key that they repeat.
     pub fn from_entries(entries: CowVec<(K, V)>) -> Result<Self, K> {
-        let length = entries.get_length() as usize;
-        let (table, thread_count) =
-            (Self { entries, ..Self::default() }, select_thread_count(length));
-        let (mut hashes, part_length) = (vec![0; length], length.div_ceil(thread_count).max(1));
-        let parts = hashes.chunks_mut(part_length).zip((0..).step_by(part_length));
-        map_tasks(thread_count, parts, |(hashes, first_index)| {
-            for (hash, index) in hashes.iter_mut().zip(first_index..) {
-                *hash = table.hash_key(&table.entries[index].0);
+        let length = entries.get_length();
+        let index = HashIndex::with_capacity(length as usize);
+        let mut table = Self { entries, index, hasher: RandomState::default() };
+        let mut hashes = Vec::with_capacity(PASS_LENGTH);
+        for start in (0..length).step_by(PASS_LENGTH) {
+            let indexes = (start..length).take(PASS_LENGTH);
+            table.prefetch_slots(indexes.clone().map(|index| &table.entries[index].0), &mut hashes);
+            for (index, &hash) in indexes.zip(&hashes) {
+                let key = table.entries[index].0;
+                if table.find_hashed(hash, &key).is_some() {
+                    return Err(key);
+                }
+                table.index.insert_index(hash, index);
             }
-        });
-        let get_key = |index| table.entries[index].0;
-        let are_equal = |left, right| get_key(left) == get_key(right);
-        let index = HashIndex::from_hashes(&hashes, thread_count, are_equal).map_err(get_key)?;
-        Ok(Self { index, ..table })
+        }
+        Ok(table)
     }
 
     pub fn get_entries(&self) -> &CowVec<(K, V)> {

@@ -1,4 +1,4 @@
-//! Applies the cutoff and the outage rule.
+//! Applies the cutoff and the outage rule, and voids auctions that cannot be opened.
 
 use std::sync::Arc;
 
@@ -11,7 +11,6 @@ use dalton_types::{
 use super::book::{Bidder, OpenBook};
 use super::holds::FundsClaim;
 use super::opening_job::OpeningCache;
-use super::participant_list::ParticipantList;
 use super::settlement::Settlement;
 use super::timeline::{Correction, PendingAccounts};
 use super::{AuctionKey, MarketExecution, Party};
@@ -43,7 +42,8 @@ pub(super) struct ClosedAuction {
 /// What the cutoff has fixed.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct ClosedBook {
-    pub participants: ParticipantList,
+    /// In order of account index.
+    pub participants: Arc<[Participant]>,
     #[borsh(skip)]
     pub cache: Arc<OpeningCache>,
 }
@@ -69,7 +69,8 @@ implement_borsh! {
 impl ClosedAuction {
     pub fn find_participant(&self, account: u32) -> Option<&Participant> {
         let participants = &self.book.participants;
-        Some(&participants[participants.find_index(account)?])
+        let index = participants.binary_search_by_key(&account, |own| own.account_index).ok()?;
+        Some(&participants[index])
     }
 }
 
@@ -173,6 +174,53 @@ impl MarketExecution<'_> {
         }
     }
 
+    pub(super) fn void_timed_out_auctions(&mut self, balances: &mut Balances<'_>) {
+        let mut released_count = 0;
+        while released_count < self.get_bidder_budget()
+            && let Some(index) = self.market.queue.iter().position(|closed| self.is_overdue(closed))
+        {
+            released_count += self.void_queued_auction(index, VoidReason::OpeningTimeout, balances);
+        }
+    }
+
+    /// Returns the number of bidders that it releases.
+    pub(super) fn void_queued_auction(
+        &mut self,
+        queue_index: usize,
+        reason: VoidReason,
+        balances: &mut Balances<'_>,
+    ) -> usize {
+        let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
+        let closed = closed.expect("the caller found the auction");
+        let cutoff_ms = self.market.auctions[&closed.id].summary.cutoff_ms;
+        self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
+        for participant in closed.book.participants.iter() {
+            let account = participant.account_index;
+            self.market.usage.release_bidder(closed.id, account, &participant.bidder);
+            if let Some(claim) = participant.funds {
+                self.market.holds.release_claim(account, claim, 0, balances);
+            }
+        }
+        self.market.key_sources.remove(&closed.id);
+        self.record_voiding(closed.id, reason);
+        closed.book.participants.len()
+    }
+
+    fn is_overdue(&self, closed: &ClosedAuction) -> bool {
+        let auction = &self.market.auctions[&closed.id];
+        auction.opening_key.is_none()
+            && self.time_ms >= closed.closed_ms.add_ms(auction.terms.opening_timeout_ms)
+            && auction
+                .summary
+                .closing
+                .is_some_and(|closing| self.height >= self.get_opening_deadline(closing.height))
+    }
+
+    pub(super) fn record_voiding(&mut self, id: AuctionId, reason: VoidReason) {
+        let (height, time_ms) = (self.height, self.time_ms);
+        self.finish_auction(id, AuctionPhase::Voided { height, time_ms, reason });
+    }
+
     /// The auction has no participants until its book is visited.
     fn queue_auction(&mut self, id: AuctionId, book: &OpenBook) {
         let closed = ClosedAuction {
@@ -180,7 +228,7 @@ impl MarketExecution<'_> {
             auctioneer: book.auctioneer,
             escrow_cents: book.escrow_cents,
             closed_ms: self.time_ms,
-            book: ClosedBook { participants: ParticipantList::default(), cache: Arc::default() },
+            book: ClosedBook { participants: Arc::default(), cache: Arc::default() },
             opened_count: 0,
             contents: CowVec::default(),
             settlement: None,

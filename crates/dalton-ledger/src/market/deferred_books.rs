@@ -92,7 +92,6 @@ impl Market {
     pub(super) fn has_bids_to_open(&self, closed: &ClosedAuction) -> bool {
         let get_key = || (self.auctions[&closed.id].summary.cutoff_ms, closed.id);
         !closed.is_opened()
-            && !self.void_reasons.contains_key(&closed.id)
             && (self.deferred.books.is_empty() || !self.deferred.books.contains_key(&get_key()))
     }
 

@@ -63,9 +63,8 @@ impl KeySource {
             return Self::Execution { pairing_count };
         }
         let (mut segments, pending) = (PersistentMap::default(), Segment::Pending(Arc::default()));
-        for index in book.participants.iter_segment_indexes() {
-            let has_key =
-                book.participants.get_segment(index).iter().any(|own| own.count_pairings() > 0);
+        for index in book.iter_segment_indexes() {
+            let has_key = book.get_segment(index).iter().any(|own| own.count_pairings() > 0);
             segments.insert(
                 index,
                 if has_key { pending.clone() } else { Segment::Confirmed([].into()) },

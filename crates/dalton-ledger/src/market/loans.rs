@@ -251,7 +251,7 @@ impl Loans {
             .filter_map(move |index| self.find_loan(LoanId { auction_id, index }, time_ms))
     }
 
-    /// Appends and returns one loan per award. `awards` is not empty, and is all that the bidder gets.
+    /// Appends one loan per award. `awards` is not empty, and is all that the bidder gets.
     pub(super) fn add_loans(
         &mut self,
         auction_id: AuctionId,
@@ -260,7 +260,7 @@ impl Loans {
         bidder: Party,
         awards: &[BidAward],
         start_ms: Timestamp,
-    ) -> Vec<AccruedLoan> {
+    ) {
         let book = self.books.entry(auction_id).or_insert_with(|| {
             self.account_ranges.insert((auctioneer.index, auction_id), (0, u32::MAX));
             let terms = LoanTerms {
@@ -273,7 +273,7 @@ impl Loans {
             LoanBook { terms, records: PersistentMap::default() }
         });
         let (first, count) = (book.records.len() as u32, awards.len() as u32);
-        let add_loan = |(&award, index): (&BidAward, u32)| {
+        for (&award, index) in awards.iter().zip(first..) {
             let record = LoanRecord {
                 bidder,
                 status: LoanStatus::Active,
@@ -284,11 +284,9 @@ impl Loans {
                 accrued_until_ms: start_ms,
             };
             book.records.insert(index, record);
-            AccruedLoan { id: LoanId { auction_id, index }, terms: book.terms, record }
-        };
+        }
         self.account_ranges.insert((bidder.index, auction_id), (first, first + count - 1));
         self.count += count;
-        awards.iter().zip(first..).map(add_loan).collect()
     }
 
     /// Returns `None` if the auction has no retained loan.

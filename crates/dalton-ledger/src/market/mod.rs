@@ -27,8 +27,6 @@ mod maturity;
 mod opening;
 mod opening_deadlines;
 mod opening_job;
-mod opening_keys;
-mod participant_list;
 mod participants;
 mod references;
 mod refinancing;
@@ -37,7 +35,6 @@ mod settlement;
 mod settlement_order;
 mod timeline;
 mod usage;
-mod voiding;
 mod zero_arrears;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -45,9 +42,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, LoanId, Operation,
-    PublicKey, RulesVersion, SealedAuction, SealingKey, Timestamp, TransactionResult,
-    ValidatorIndex, VoidReason,
+    AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, LoanId, PublicKey,
+    RulesVersion, SealedAuction, SealingKey, Timestamp, ValidatorIndex,
 };
 
 pub(crate) use self::bidding::BidRequest;
@@ -71,13 +67,10 @@ pub use self::key_reports::MAX_EXECUTED_PAIRINGS;
 use self::loans::Loans;
 pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
-pub use self::opening::OPENED_BIDS_PER_BLOCK;
 pub use self::opening_job::OpeningJob;
-pub(crate) use self::opening_keys::DeferredKeys;
-pub use self::opening_keys::OPENING_KEYS_PER_BLOCK;
 pub(crate) use self::references::References;
 pub(crate) use self::revocation::BidSigners;
-pub use self::settlement_order::{SETTLED_BIDDERS_PER_BLOCK, SETTLED_BIDS_PER_BLOCK};
+pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use self::timeline::PendingIndex;
 pub(crate) use self::timeline::{ReceiptAmounts, Timeline};
 use self::usage::Usage;
@@ -159,12 +152,6 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version5Sections`].
     #[borsh(skip)]
     pub bid_signers: BidSigners,
-    /// In [`crate::sections::Version5Sections`].
-    #[borsh(skip)]
-    pub deferred_keys: DeferredKeys,
-    /// Of the queued auctions that are being voided. In [`crate::sections::Version5Sections`].
-    #[borsh(skip)]
-    pub void_reasons: PersistentMap<AuctionId, VoidReason>,
 }
 
 impl Market {
@@ -187,9 +174,14 @@ impl Market {
         self.open_books.range(first..).next().map(|(&(cutoff_ms, _), _)| cutoff_ms)
     }
 
+    pub fn list_auctions_awaiting_key(&self) -> Vec<(AuctionId, SealingKey)> {
+        let auctions = self.queue.iter().map(|closed| &self.auctions[&closed.id]);
+        let waiting = auctions.filter(|auction| auction.opening_key.is_none());
+        waiting.map(|auction| (auction.summary.id, auction.sealing_key)).collect()
+    }
+
     pub fn is_sealing_key_needed(&self, key: &SealingKey) -> bool {
-        let ids = self.iter_unfinished_ids().filter(|id| !self.void_reasons.contains_key(*id));
-        let mut auctions = ids.map(|id| &self.auctions[id]);
+        let mut auctions = self.iter_unfinished_ids().map(|id| &self.auctions[id]);
         auctions.any(|auction| auction.sealing_key == *key && auction.opening_key.is_none())
     }
 
@@ -225,8 +217,6 @@ pub(crate) struct MarketExecution<'a> {
     activities: BTreeMap<AuctionId, (Option<Height>, u32)>,
     /// The validators that have submitted a wrong opening key in this block.
     rejected_validators: BTreeSet<ValidatorIndex>,
-    /// Of the key operations that were applied before the transactions, in ledger order.
-    key_results: VecDeque<TransactionResult>,
     pending_index: PendingIndex,
     /// The spent part of [`CLOSED_BIDDERS_PER_BLOCK`].
     closed_bidder_count: usize,
@@ -235,12 +225,11 @@ pub(crate) struct MarketExecution<'a> {
 }
 
 impl<'a> MarketExecution<'a> {
-    /// Does all that the block's time and height cause, and applies `key_operations`.
+    /// Does all that the block's time and height cause.
     pub fn begin_block(
         parent: &Head,
         context: &'a ChainContext,
         input: &BlockInput<'_>,
-        key_operations: &[(ValidatorIndex, &Operation)],
         balances: &mut Balances<'_>,
     ) -> Self {
         let mut execution = Self {
@@ -253,7 +242,6 @@ impl<'a> MarketExecution<'a> {
             events: Vec::new(),
             activities: BTreeMap::new(),
             rejected_validators: BTreeSet::new(),
-            key_results: VecDeque::new(),
             pending_index: PendingIndex::default(),
             closed_bidder_count: 0,
             last_extensions: BTreeMap::new(),
@@ -272,8 +260,7 @@ impl<'a> MarketExecution<'a> {
         execution.visit_deferred_books(balances);
         let queued_count = execution.market.queue.len();
         execution.update_opening_deadlines(&parent.auctions);
-        execution.void_due_auctions(balances);
-        execution.apply_key_operations(key_operations);
+        execution.void_timed_out_auctions(balances);
         execution.open_queued_bids();
         execution.settle_queued_auctions(balances);
         if execution.market.queue.len() < queued_count {
@@ -323,7 +310,6 @@ impl<'a> MarketExecution<'a> {
         self.market.usage.record_finish(&auction);
         self.market.bid_signers.remove_auction(id);
         self.market.original_cutoffs.remove(&id);
-        self.market.deferred_keys.remove(&id);
         self.market.timeline.limits.remove_auction((auction.summary.cutoff_ms, id));
         self.events.push(LedgerEvent::AuctionFinished { auction });
         self.market.collection.needs_retry = true;

@@ -1,20 +1,23 @@
-//! Decrypts bids into the state within a budget per block.
+//! Accepts opening keys, and decrypts bids into the state within a budget per block.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use dalton_auction::decrypt_contents;
-use dalton_sealing::{SealedBid, count_pairings};
-use dalton_types::{BIDDERS_PER_SEGMENT, RulesVersion};
+use dalton_sealing::{SealedBid, count_pairings, verify_opening_key};
+use dalton_types::{
+    AuctionId, AuctionPhase, BIDDERS_PER_SEGMENT, OpeningKey, RulesVersion, TransactionResult,
+    ValidatorIndex,
+};
 
-use super::closing::{ClosedAuction, Participant};
+use super::closing::{ClosedAuction, ClosedBook, Participant};
 use super::key_reports::{KeySource, Segment};
 use super::opening_job::SegmentKeys;
 use super::{Market, MarketExecution};
 
-pub const OPENED_BIDS_PER_BLOCK: u64 = 32_768;
-/// Under rules versions 2 and 3.
-const VERSION_2_BIDS_PER_BLOCK: u64 = 8192;
+/// The budget under rules version 2.
+const OPENED_BIDS_PER_BLOCK: u64 = 8192;
 /// Under rules version 1, how many pairings a run of consecutive blocks may use at the higher rate.
 const BURST_PAIRINGS: u64 = 1024;
 
@@ -29,9 +32,19 @@ impl Participant {
     }
 }
 
+impl ClosedBook {
+    pub fn iter_segment_indexes(&self) -> Range<u32> {
+        0..self.participants.len().div_ceil(BIDDERS_PER_SEGMENT) as u32
+    }
+
+    pub fn get_segment(&self, index: u32) -> &[Participant] {
+        self.participants.chunks(BIDDERS_PER_SEGMENT).nth(index as usize).unwrap_or_default()
+    }
+}
+
 impl ClosedAuction {
     pub fn is_opened(&self) -> bool {
-        self.opened_count as usize >= self.book.participants.get_length()
+        self.opened_count as usize >= self.book.participants.len()
     }
 
     /// Returns the segment of the first unopened bidder.
@@ -55,6 +68,36 @@ impl Market {
 }
 
 impl MarketExecution<'_> {
+    /// Another copy of an accepted key is applied without effect.
+    pub fn accept_opening_key(
+        &mut self,
+        sender: ValidatorIndex,
+        id: AuctionId,
+        key: OpeningKey,
+    ) -> Result<(), TransactionResult> {
+        let auction = self.market.get_auction(&id).ok_or(TransactionResult::UnknownAuction)?;
+        if auction.opening_key == Some(key) {
+            return Ok(());
+        }
+        // A validator gets one failed verification per block.
+        if auction.phase != AuctionPhase::Closed || self.rejected_validators.contains(&sender) {
+            return Err(TransactionResult::OpeningKeyRejected);
+        }
+        let closed = self.market.queue.iter().find(|closed| closed.id == id);
+        let cached_key = &closed.expect("a closed auction is queued").book.cache.opening_key;
+        if cached_key.get() != Some(&key)
+            && !verify_opening_key(&auction.sealing_key, self.context.chain_id, id, &key)
+        {
+            self.rejected_validators.insert(sender);
+            return Err(TransactionResult::OpeningKeyRejected);
+        }
+        cached_key.get_or_init(|| key);
+        let auction = self.edit_auction(id);
+        (auction.opening_key, auction.phase) = (Some(key), AuctionPhase::Opening);
+        self.restart_opening_deadlines(id);
+        Ok(())
+    }
+
     /// Each auctioneer with bids to open gets an equal part of the budget, and the rest goes to
     /// the auctions in queue order. Under rules version 1 all of it does.
     pub(super) fn open_queued_bids(&mut self) {
@@ -62,12 +105,11 @@ impl MarketExecution<'_> {
             (self.market.run_pairing_count, self.context.parameters.block_interval_ms);
         let budget = match self.rules_version {
             RulesVersion::V1 => get_pairing_budget(run_count, interval_ms),
-            RulesVersion::V2 | RulesVersion::V3 => VERSION_2_BIDS_PER_BLOCK,
-            RulesVersion::V4 => OPENED_BIDS_PER_BLOCK,
+            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => {
+                self.market.assign_key_sources();
+                OPENED_BIDS_PER_BLOCK
+            }
         };
-        if self.rules_version >= RulesVersion::V2 {
-            self.market.assign_key_sources();
-        }
         let mut by_auctioneer = BTreeMap::<u32, Vec<usize>>::new();
         for (index, closed) in self.market.queue.iter().enumerate() {
             if self.rules_version >= RulesVersion::V2
@@ -111,7 +153,7 @@ impl MarketExecution<'_> {
 
     fn open_next_segment(&mut self, queue_index: usize, keys: &SegmentKeys, budget: u64) -> u64 {
         let closed = &mut Arc::make_mut(&mut self.market.queue)[queue_index];
-        let segment = closed.book.participants.get_segment(closed.get_next_segment_index());
+        let segment = closed.book.get_segment(closed.get_next_segment_index());
         let opened_count = closed.opened_count as usize % BIDDERS_PER_SEGMENT;
         let (mut keys, mut cost) = (&keys[..], 0);
         for (index, participant) in segment.iter().enumerate() {

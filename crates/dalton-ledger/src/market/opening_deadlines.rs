@@ -41,9 +41,8 @@ impl MarketExecution<'_> {
             Arc::new(waiting.into_iter().filter_map(get_entry).collect());
     }
 
-    /// Validators sign each auctioneer's auctions in order of closing, so the key of `opened_id` shows
-    /// that they are working toward those that closed no earlier. Finitely many auctions can defer
-    /// each one in this way.
+    /// Validators sign in order of closing, so the key of `opened_id` shows that they are working
+    /// toward those that closed no earlier. Finitely many auctions can defer each one in this way.
     pub(super) fn restart_opening_deadlines(&mut self, opened_id: AuctionId) {
         let Some(closing) = self.market.auctions[&opened_id].summary.closing else { return };
         let deadlines = Arc::make_mut(&mut self.market.opening_deadlines);

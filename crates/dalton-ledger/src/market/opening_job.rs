@@ -24,17 +24,13 @@ pub(super) struct OpeningCache {
 
 impl ClosedBook {
     pub fn unlock_segment(&self, opening_key: &OpeningKey, segment_index: u32) -> SegmentKeys {
-        let create_slots =
-            || self.participants.iter_segment_indexes().map(|_| OnceLock::new()).collect();
+        let create_slots = || self.iter_segment_indexes().map(|_| OnceLock::new()).collect();
         let slot = &self.cache.segments.get_or_init(create_slots)[segment_index as usize];
         Arc::clone(slot.get().unwrap_or_else(|| {
             // Computing outside of the `OnceLock` keeps execution from waiting for a worker that
             // has lost its core.
-            let bid_lists = self
-                .participants
-                .get_segment(segment_index)
-                .iter()
-                .map(Participant::list_funded_bids);
+            let bid_lists =
+                self.get_segment(segment_index).iter().map(Participant::list_funded_bids);
             let keys = unlock_bid_keys(opening_key, bid_lists).into();
             slot.get_or_init(|| keys)
         }))
@@ -86,7 +82,7 @@ impl Market {
             let ClosedAuction { id, book, .. } = closed;
             let cached_key = book.cache.opening_key.get().copied();
             let Some(opening_key) = cached_key.or(self.auctions[id].opening_key) else { continue };
-            for segment_index in book.participants.iter_segment_indexes() {
+            for segment_index in book.iter_segment_indexes() {
                 let reporters = match self.key_sources.get(id) {
                     Some(KeySource::Reports(segments)) => {
                         let reporters = segments

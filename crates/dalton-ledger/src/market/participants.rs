@@ -49,15 +49,16 @@ impl MarketExecution<'_> {
         let auction = *self.market.auctions[&key.1];
         let list = ListId::from_terms(book.auctioneer, &auction.terms);
         let mut later = self.market.queue.range(queue_index + 1..);
-        let is_out_of_order = later.any(|closed| closed.book.participants.get_length() > 0);
+        let is_out_of_order = later.any(|closed| !closed.book.participants.is_empty());
         let visit = BookVisit { key, auction, list, is_out_of_order };
         let bidders = book.bidders.iter().filter(|(_, bidder)| bidder.iter_bids().next().is_some());
-        let mut participants = self.market.queue[queue_index].book.participants.clone();
+        let earlier = Arc::clone(&self.market.queue[queue_index].book.participants);
         let added = bidders.map(|(&account, bidder)| {
             self.create_participant(&visit, account, bidder, pending, balances)
         });
-        participants.extend(added);
-        Arc::make_mut(&mut self.market.queue)[queue_index].book.participants = participants;
+        let mut participants = Vec::with_capacity(earlier.len() + book.bidders.len());
+        participants.extend(earlier.iter().cloned().chain(added));
+        Arc::make_mut(&mut self.market.queue)[queue_index].book.participants = participants.into();
         self.pending_index.add_auction(&self.market, &self.market.queue[queue_index], self.time_ms);
     }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_auction::{FinalBid, clear_bids};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionTerms, BidAward, BidOutcome, BidderLimits,
-    BidderSettlement, EventStatus, LedgerEvent, RulesVersion, Timestamp,
+    BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion, Timestamp,
 };
 
 use super::closing::{ClosedAuction, Participant};
@@ -18,8 +18,7 @@ use crate::balances::Balances;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Settlement {
     result: AuctionResult,
-    /// By participant. Until it has all of them, the auction is not cleared: `result` is that of
-    /// an empty book, and `outcomes` is empty.
+    /// One element per participant.
     limits: Arc<[BidderLimits]>,
     /// In the order of [`ClosedAuction::contents`].
     outcomes: Arc<[(EventStatus, Option<BidAward>)]>,
@@ -28,44 +27,23 @@ pub(super) struct Settlement {
     loan_count: u32,
 }
 
-impl Settlement {
-    fn new(
-        result: AuctionResult,
-        limits: Arc<[BidderLimits]>,
-        outcomes: Arc<[(EventStatus, Option<BidAward>)]>,
-    ) -> Self {
-        Self {
-            result,
-            limits,
-            outcomes,
-            settled_bidder_count: 0,
-            settled_bid_count: 0,
-            loan_count: 0,
-        }
-    }
-}
-
 impl ClosedAuction {
-    fn get_known_limits(&self) -> &[BidderLimits] {
-        self.settlement.as_ref().map_or(&[], |progress| &progress.limits)
+    pub fn get_unsettled_participants(&self) -> &[Participant] {
+        let settled_count =
+            self.settlement.as_ref().map_or(0, |progress| progress.settled_bidder_count);
+        self.book.participants.get(settled_count as usize..).unwrap_or_default()
     }
 
-    fn get_settled_count(&self) -> usize {
-        self.settlement.as_ref().map_or(0, |progress| progress.settled_bidder_count as usize)
-    }
-
-    pub fn get_unsettled_participants(&self) -> impl Iterator<Item = &Participant> {
-        self.book.participants.iter_from(self.get_settled_count())
-    }
-
-    /// Also returns the participant's limits if clearing has read them.
+    /// Also returns the participant's limits if the auction is cleared.
     pub fn find_unsettled_participant(
         &self,
         account: u32,
     ) -> Option<(&Participant, Option<BidderLimits>)> {
-        let index = self.book.participants.find_index(account)?;
-        let limits = self.get_known_limits().get(index).copied();
-        (index >= self.get_settled_count()).then(|| (&self.book.participants[index], limits))
+        let unsettled = self.get_unsettled_participants();
+        let index = unsettled.binary_search_by_key(&account, |own| own.account_index).ok()?;
+        let get_limits =
+            |progress: &Settlement| progress.limits[progress.settled_bidder_count as usize + index];
+        Some((&unsettled[index], self.settlement.as_ref().map(get_limits)))
     }
 }
 
@@ -95,12 +73,10 @@ impl Market {
         }
     }
 
-    /// Reads the limits of `bidder_count` further bidders, and clears the auction if it has them all.
     fn clear_auction(
         &self,
         closed: &ClosedAuction,
         terms: &AuctionTerms,
-        bidder_count: usize,
         has_timeline: bool,
     ) -> Settlement {
         let (participants, list) =
@@ -109,13 +85,7 @@ impl Market {
             true => self.get_corrected_limits(closed.id, participant, list),
             false => self.get_limits(participant, list),
         };
-        let known_limits = closed.get_known_limits();
-        let new_limits =
-            participants.iter_from(known_limits.len()).take(bidder_count).map(get_limits);
-        let limits: Arc<[_]> = known_limits.iter().copied().chain(new_limits).collect();
-        if limits.len() < participants.get_length() {
-            return Settlement::new(clear_bids(terms, &[], &[]).result, limits, Arc::default());
-        }
+        let limits: Arc<[_]> = participants.iter().map(get_limits).collect();
 
         let mut ledger_order = Vec::with_capacity(closed.contents.get_length() as usize);
         for (participant, bidder_index) in participants.iter().zip(0..) {
@@ -136,7 +106,14 @@ impl Market {
                 shortfall.filter(|_| participants[bidder_index as usize].is_unfunded);
             outcomes[index as usize] = (unopened_status.unwrap_or(status), award);
         }
-        Settlement::new(clearing.result, limits, outcomes.into())
+        Settlement {
+            result: clearing.result,
+            limits,
+            outcomes: outcomes.into(),
+            settled_bidder_count: 0,
+            settled_bid_count: 0,
+            loan_count: 0,
+        }
     }
 }
 
@@ -150,32 +127,21 @@ impl MarketExecution<'_> {
     ) {
         let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
         let mut closed = closed.expect("the caller found the auction");
-        let terms = self.market.auctions[&closed.id].terms;
-        let missing_count = closed.book.participants.get_length() - closed.get_known_limits().len();
-        let read_count = match self.rules_version >= RulesVersion::V4 {
-            true => budget.charge_limits(missing_count),
-            false => missing_count,
-        };
-        let mut settlement =
-            closed.settlement.take_if(|_| missing_count == 0).unwrap_or_else(|| {
-                self.market.clear_auction(&closed, &terms, read_count, self.has_timeline())
-            });
-        if read_count < missing_count {
-            closed.settlement = Some(settlement);
-            return Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
-        }
-        self.edit_auction(closed.id);
+        let terms = self.edit_auction(closed.id).terms;
+        let mut settlement = (closed.settlement.take())
+            .unwrap_or_else(|| self.market.clear_auction(&closed, &terms, self.has_timeline()));
         let cutoff_ms = terms.clearing.cutoff_ms;
         let correction_step_count = self.market.count_correction_steps(cutoff_ms);
         // A borrowing auctioneer gets one credit for all bidders, because each corrects its limits.
         let mut proceeds_cents = None;
-        let mut unsettled =
-            closed.book.participants.iter_from(settlement.settled_bidder_count as usize);
         while !budget.is_spent()
-            && let Some(next) = unsettled.next()
+            && let Some(next) =
+                closed.book.participants.get(settlement.settled_bidder_count as usize)
         {
             self.market.usage.release_bidder(closed.id, next.account_index, &next.bidder);
-            let awarded_cents = self.settle_next_bidder(&closed, &mut settlement, &terms, budget);
+            let (bid_count, awarded_cents) =
+                self.settle_next_bidder(&closed, &mut settlement, &terms);
+            budget.charge_bidder(bid_count);
             if let Some(claim) = next.funds {
                 self.market.holds.release_claim(next.account_index, claim, awarded_cents, balances);
                 *proceeds_cents.get_or_insert(0) += awarded_cents;
@@ -185,12 +151,11 @@ impl MarketExecution<'_> {
                 budget.charge_corrections(correction_step_count);
             }
         }
-        drop(unsettled);
         budget.charge_corrections(correction_step_count);
         if let Some(cents) = proceeds_cents {
             self.credit_account(closed.auctioneer.index, cents, cutoff_ms, balances);
         }
-        if (settlement.settled_bidder_count as usize) < closed.book.participants.get_length() {
+        if (settlement.settled_bidder_count as usize) < closed.book.participants.len() {
             closed.settlement = Some(settlement);
             return Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
         }
@@ -200,14 +165,13 @@ impl MarketExecution<'_> {
         self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });
     }
 
-    /// Records the bidder's loans. Returns the cash for the caller to pay.
+    /// Records the bidder's loans. Returns the number of its bids and replaced loans, and the cash for the caller to pay.
     fn settle_next_bidder(
         &mut self,
         closed: &ClosedAuction,
         progress: &mut Settlement,
         terms: &AuctionTerms,
-        budget: &mut SettlementBudget,
-    ) -> u64 {
+    ) -> (usize, u64) {
         let bidder_index = progress.settled_bidder_count as usize;
         let participant = &closed.book.participants[bidder_index];
         let bidder = Party { key: participant.bidder.key, index: participant.account_index };
@@ -228,7 +192,7 @@ impl MarketExecution<'_> {
             if let Some(list) = ListId::from_terms(closed.auctioneer, terms) {
                 market.credit_lines.edit_line(list, bidder.key).draw_credit(cash_cents);
             }
-            let loans = market.loans.add_loans(
+            market.loans.add_loans(
                 closed.id,
                 closed.auctioneer,
                 terms,
@@ -236,7 +200,8 @@ impl MarketExecution<'_> {
                 &awards,
                 self.time_ms,
             );
-            market.register_loans(closed.id, &loans);
+            let first = LoanId { auction_id: closed.id, index: progress.loan_count };
+            market.register_loans(first, awards.len() as u32);
         }
 
         let (bid_count, first_loan_index) = (bids.len(), progress.loan_count);
@@ -253,7 +218,6 @@ impl MarketExecution<'_> {
         progress.settled_bidder_count += 1;
         progress.settled_bid_count += bid_count as u32;
         progress.loan_count += awards.len() as u32;
-        budget.charge_bidder(bid_count, payment_count);
-        cash_cents
+        (bid_count + payment_count, cash_cents)
     }
 }

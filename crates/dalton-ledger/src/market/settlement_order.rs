@@ -13,50 +13,32 @@ use super::closing::ClosedAuction;
 use super::{Market, MarketExecution};
 use crate::balances::Balances;
 
-pub const SETTLED_BIDDERS_PER_BLOCK: usize = 8192;
-pub const SETTLED_BIDS_PER_BLOCK: usize = 65_536;
+/// A block's budget is this many bidders, or four times as many bids.
+pub const SETTLED_BIDDERS_PER_BLOCK: usize = 2048;
+const VERSION_1_BIDDERS_PER_BLOCK: usize = 1024;
 
 pub(super) struct SettlementBudget {
     max_bidder_count: usize,
-    max_bid_count: usize,
-    /// A replaced loan counts as this many bids, and a correction step as this many bidders.
-    step_weight: usize,
     bidder_count: usize,
     bid_count: usize,
 }
 
 impl SettlementBudget {
-    /// Returns one of `part_count` equal parts of a block's budget.
-    fn new(rules_version: RulesVersion, part_count: usize) -> Self {
-        let (bidder_count, bid_count, step_weight) = match rules_version {
-            RulesVersion::V1 => (1024, 4096, 1),
-            RulesVersion::V2 | RulesVersion::V3 => (2048, 8192, 1),
-            RulesVersion::V4 => (SETTLED_BIDDERS_PER_BLOCK, SETTLED_BIDS_PER_BLOCK, 4),
-        };
-        let max_bidder_count = bidder_count.div_ceil(part_count);
-        let max_bid_count = max_bidder_count * (bid_count / bidder_count);
-        Self { max_bidder_count, max_bid_count, step_weight, bidder_count: 0, bid_count: 0 }
+    fn new(max_bidder_count: usize) -> Self {
+        Self { max_bidder_count, bidder_count: 0, bid_count: 0 }
     }
 
     pub fn is_spent(&self) -> bool {
-        self.bidder_count >= self.max_bidder_count || self.bid_count >= self.max_bid_count
-    }
-
-    /// Returns for how many of `bidder_count` bidders the block reads the limits, at the cost of a
-    /// bid each.
-    pub fn charge_limits(&mut self, bidder_count: usize) -> usize {
-        let read_count = bidder_count.min(self.max_bid_count.saturating_sub(self.bid_count));
-        self.bid_count += read_count;
-        read_count
+        self.bidder_count >= self.max_bidder_count || self.bid_count >= 4 * self.max_bidder_count
     }
 
     pub fn charge_corrections(&mut self, step_count: usize) {
-        self.bidder_count += self.step_weight * step_count;
+        self.bidder_count += step_count;
     }
 
-    pub fn charge_bidder(&mut self, bid_count: usize, payment_count: usize) {
+    pub fn charge_bidder(&mut self, bid_count: usize) {
         self.bidder_count += 1;
-        self.bid_count += bid_count + self.step_weight * payment_count;
+        self.bid_count += bid_count;
     }
 }
 
@@ -65,7 +47,6 @@ impl Market {
         let auction = &self.auctions[&closed.id];
         closed.is_opened()
             && auction.opening_key.is_some()
-            && !self.void_reasons.contains_key(&closed.id)
             && !self.is_refinancing_blocked(closed)
             && !self.timeline.limits.is_waiting((auction.summary.cutoff_ms, closed.id))
     }
@@ -106,17 +87,21 @@ impl Market {
 
 impl MarketExecution<'_> {
     pub(super) fn get_bidder_budget(&self) -> usize {
-        SettlementBudget::new(self.rules_version, 1).max_bidder_count
+        match self.rules_version {
+            RulesVersion::V1 => VERSION_1_BIDDERS_PER_BLOCK,
+            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => SETTLED_BIDDERS_PER_BLOCK,
+        }
     }
 
     /// Each auctioneer that waits for no other gets an equal part of the budget, and the rest goes
     /// to the front of the queue. Under rules version 1 all of it does.
     pub(super) fn settle_queued_auctions(&mut self, balances: &mut Balances<'_>) {
-        let mut budget = SettlementBudget::new(self.rules_version, 1);
+        let mut budget = SettlementBudget::new(self.get_bidder_budget());
         if self.rules_version >= RulesVersion::V2 {
             let independent_ids = self.market.list_independent_auctions();
             for ids in independent_ids.values() {
-                let mut part = SettlementBudget::new(self.rules_version, independent_ids.len());
+                let mut part =
+                    SettlementBudget::new(self.get_bidder_budget().div_ceil(independent_ids.len()));
                 for id in ids {
                     if !part.is_spent()
                         && let Some(index) =

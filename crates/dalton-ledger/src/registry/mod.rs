@@ -68,10 +68,11 @@ impl DailyTotal {
 impl Registry {
     /// Must be called on a new or decoded registry.
     pub fn restore_operators(&mut self, accounts: &Accounts) {
-        let is_active =
-            |index, roles| self.get_roles(index, roles).operator && !self.is_frozen(index);
-        for key in accounts.select_keys(is_active) {
-            self.active_operators.insert(key, ());
+        for (key, index) in accounts.iter_keys().zip(0..) {
+            let roles = self.get_roles(index, accounts.get_account(index).roles);
+            if roles.operator && !self.is_frozen(index) {
+                self.active_operators.insert(key, ());
+            }
         }
     }
 

@@ -65,40 +65,6 @@ fn header_carries_the_newest_snapshot_at_the_fixed_distance() {
 }
 
 #[test]
-fn a_ledger_continues_with_the_same_headers_from_a_snapshot_of_any_height() {
-    let (mut fixture, mut reloaded) = (Fixture::new(), Fixture::new().ledger);
-    for _ in 0..SNAPSHOT_DISTANCE_BLOCKS + 3 * SNAPSHOT_INTERVAL_BLOCKS {
-        reloaded = load_snapshot(&fixture, &encode_snapshot(&reloaded.create_snapshot())).unwrap();
-        let expiry_ms = fixture.get_time_after(1000);
-        let transfer = fixture.create_transaction(get_key(0), expiry_ms, create_transfer(1, 1));
-        let block = fixture.create_child(fixture.get_time_after(150), &[transfer]);
-        assert_eq!(block.commit_to(&mut reloaded), block.commit_to(&mut fixture.ledger));
-    }
-}
-
-#[test]
-fn an_increment_gives_the_whole_state_with_its_base_and_none_without() {
-    let mut fixture = Fixture::new();
-    let base = encode_snapshot(&create_snapshot(&mut fixture));
-    // The second increment is written by a ledger that was loaded from the first.
-    for account in [10, 11] {
-        fixture.commit_operation(0, create_registration(account, Roles::default()));
-        fixture.commit_operation(1, create_transfer(account, 5));
-        let (snapshot, mut increment) = (fixture.ledger.create_snapshot(), Vec::new());
-        snapshot.write_increment(&mut increment).unwrap();
-        let error = load_snapshot(&fixture, &increment).err();
-        assert!(matches!(error, Some(SnapshotError::UnusableBase { .. })), "{error:?}");
-        let open_base = |height| {
-            assert_eq!(height, Height(SNAPSHOT_INTERVAL_BLOCKS));
-            Ok(&base[..])
-        };
-        let context = Arc::clone(&fixture.chain.context);
-        fixture.ledger = Ledger::from_increment(context, &increment[..], open_base).unwrap();
-        assert_eq!(encode_snapshot(&fixture.ledger.create_snapshot()), encode_snapshot(&snapshot));
-    }
-}
-
-#[test]
 fn failed_write_is_reported_and_can_be_repeated() {
     let snapshot = create_snapshot(&mut Fixture::new());
     let error = snapshot.write_to(&mut [0; 100][..]).unwrap_err();

@@ -1,6 +1,6 @@
 //! Staged releases, and the choice of the switch block.
 
-use dalton_ledger::{ROUND_RESTART_AGE_MS, SWITCH_CUTOFF_DISTANCE_MS, SWITCH_DELAY_MS};
+use dalton_ledger::{Ledger, ROUND_RESTART_AGE_MS, SWITCH_CUTOFF_DISTANCE_MS, SWITCH_DELAY_MS};
 use dalton_types::ConfigurationChange::{RotateKey, ScheduleRelease};
 use dalton_types::TransactionResult::*;
 use dalton_types::testing::derive_key;
@@ -117,4 +117,23 @@ fn a_key_generation_postpones_the_switch_for_a_limited_time() {
     assert_eq!(fixture.commit_update(SCHEDULE), Applied);
     let expected_ms = ROUND_RESTART_AGE_MS - 1000 + SWITCH_DELAY_MS;
     assert_eq!(fixture.measure_switch_delay_ms(ALL_STAGED), Some(expected_ms));
+}
+
+#[test]
+fn one_snapshot_precedes_the_switch_also_after_a_restart_from_it() {
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::with_staged_release();
+        assert_eq!(fixture.commit_update(SCHEDULE), Applied);
+        for expected in [false, true, false, false, false] {
+            fixture.commit_staged_reports(ALL_STAGED, Some(RELEASE));
+            let snapshot = fixture.ledger.take_pending_snapshot();
+            assert_eq!(snapshot.is_some(), expected);
+            if let Some(snapshot) = snapshot.filter(|_| is_restarted) {
+                let mut bytes = Vec::new();
+                snapshot.write_to(&mut bytes).unwrap();
+                fixture.ledger =
+                    Ledger::from_snapshot(fixture.chain.context.clone(), &bytes[..]).unwrap();
+            }
+        }
+    }
 }

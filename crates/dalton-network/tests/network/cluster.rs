@@ -57,10 +57,7 @@ impl Cluster {
                 let _ = event_sender.send(event);
             }
         };
-        Endpoint::new(
-            Network::start(config, socket, move |events| events.for_each(&handle_event)).unwrap(),
-            events,
-        )
+        Endpoint::new(Network::start(config, socket, handle_event).unwrap(), events)
     }
 
     pub fn start_emulated(

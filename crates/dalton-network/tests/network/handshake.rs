@@ -160,7 +160,7 @@ fn invalid_configuration_is_refused() {
         let mut config = cluster.create_config(ValidatorIndex(0));
         change_config(&mut config);
         let socket = cluster.sockets[0].try_clone().unwrap();
-        Network::start(config, socket, |_| {}).err().unwrap().to_string()
+        Network::start(config, socket, drop).err().unwrap().to_string()
     };
     assert_eq!(
         get_error(|config| config.addresses.truncate(1)),

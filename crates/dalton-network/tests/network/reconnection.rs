@@ -91,7 +91,7 @@ fn paused_endpoint_does_not_count_its_pause_as_silence() {
     let config = NetworkConfig { silence_timeout, ..cluster.create_config(ACCEPTOR) };
     let (event_sender, events) = std::sync::mpsc::channel();
     let mut has_paused = false;
-    let mut handle_event = move |event| {
+    let handle_event = move |event| {
         // A pause at `Connected` would hold back the end of the handshake if this end has dialed.
         if matches!(event, NetworkEvent::Frame(_)) && !std::mem::replace(&mut has_paused, true) {
             std::thread::sleep(silence_timeout * 3 / 2);
@@ -101,8 +101,7 @@ fn paused_endpoint_does_not_count_its_pause_as_silence() {
         }
     };
     let socket = cluster.sockets[ACCEPTOR.to_usize()].try_clone().unwrap();
-    let network =
-        Network::start(config, socket, move |events| events.for_each(&mut handle_event)).unwrap();
+    let network = Network::start(config, socket, handle_event).unwrap();
     let acceptor = Endpoint::new(network, events);
     expect_session(&dialer, &acceptor);
     exchange_frames(&dialer, &acceptor);

@@ -1,34 +1,34 @@
 //! Verification of client signatures, between the client server and the protocol thread.
-//!
-//! Bids have a thread of their own, so they wait neither for a group of transfers nor, at its lower
-//! priority, for a CPU.
 
 mod queue;
 mod verifier;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use dalton_admission::{Origin, QueueItem};
 use dalton_client_protocol::RequestId;
-use dalton_types::{ChainContext, Height, Refusal, Transaction, TransactionId};
+use dalton_types::{Application, ChainContext, Height, Refusal, Transaction, TransactionId};
 use dalton_validator::Validator;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use self::queue::Queue;
 pub use self::queue::VerifiedQueue;
-use self::queue::{Queue, SubmissionClass};
 use self::verifier::Verifier;
 use crate::NodeError;
 use crate::inbox::Inbox;
 use crate::mailbox::Mailbox;
 use crate::threads::{ThreadGroup, ThreadPriority};
 
-/// The bounds on the time between groups, unless one is full. Bids have the first. Larger groups need
+/// The bounds on the time between groups, unless one is full or holds a bid. Larger groups need
 /// fewer wake-ups and less time per signature; see `journal/cpu-per-transaction.md`.
 const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(16);
+/// For this long before a cutoff, no other transaction is verified while a bid waits. A bid that is
+/// refused earlier has time to be sent again.
+const STRICT_BID_PRIORITY_MS: u64 = 2000;
 
 pub type ConnectionId = u64;
 
@@ -63,11 +63,12 @@ impl QueueItem for Submission {
 #[derive(Clone)]
 pub struct Allowance {
     size_bytes: Arc<AtomicUsize>,
+    is_cutoff_near: Arc<AtomicBool>,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { size_bytes: Arc::new(AtomicUsize::new(usize::MAX)) }
+        Self { size_bytes: Arc::new(AtomicUsize::new(usize::MAX)), is_cutoff_near: Arc::default() }
     }
 }
 
@@ -83,6 +84,11 @@ impl Allowance {
     pub fn publish_state(&self, validator: &Validator) {
         let size_bytes = validator.get_admission_allowance_bytes();
         self.size_bytes.store(size_bytes.map_or(usize::MAX, |it| it as usize), Ordering::Relaxed);
+        let clock = validator.get_clock();
+        let now_ms = clock.read(clock.get_last_reading()).to_timestamp();
+        let cutoff_ms = validator.get_ledger().find_next_cutoff(now_ms);
+        let is_near = cutoff_ms.is_some_and(|it| it <= now_ms.add_ms(STRICT_BID_PRIORITY_MS));
+        self.is_cutoff_near.store(is_near, Ordering::Relaxed);
     }
 }
 
@@ -119,8 +125,7 @@ pub enum AdmissionResult {
 pub type AdmissionResultSender = mpsc::UnboundedSender<(SubmissionContext, AdmissionResult)>;
 
 pub struct Admission {
-    /// By [`SubmissionClass`].
-    mailboxes: [Arc<Mailbox<Queue>>; 2],
+    mailbox: Arc<Mailbox<Queue>>,
     pub allowance: Allowance,
 }
 
@@ -133,47 +138,32 @@ impl Admission {
         allowance: Allowance,
         flush_deadline: FlushDeadline,
     ) -> Result<Self, NodeError> {
-        let mut start_thread = |name, priority, class, flush_deadline: FlushDeadline| {
-            let mailbox = threads.create_mailbox::<Queue>();
-            mailbox.update_state(|queue| *queue = Queue::new(class));
-            let (queue, inbox, results) =
-                (mailbox.clone(), inbox.clone(), admission_results.clone());
+        let mailbox = threads.create_mailbox::<Queue>();
+        let admission = Self { mailbox: mailbox.clone(), allowance };
+        threads.spawn_thread("admission", ThreadPriority::Low, move || {
             let mut verifier = Verifier::new(context.scheme.clone());
-            threads.spawn_thread(name, priority, move || {
-                let refuse_submission = |refused: &Submission, refusal| {
-                    inbox.remove_waiting_bid(refused);
-                    // The receiver is gone only while the node stops.
-                    let _ = results
-                        .send((refused.submission_context, AdmissionResult::Refused(refusal)));
-                };
-                let take_group = |queue: &mut Queue| {
-                    let now = Instant::now();
-                    let group_interval = flush_deadline.get_group_interval(now);
-                    queue.take_group(inbox.get_submission_bytes(), group_interval, now)
-                };
-                while let Some(group) = queue.wait_for_work(take_group) {
-                    let valid = verifier.verify_group(group, Instant::now(), refuse_submission);
-                    inbox.push_submissions(valid);
-                }
-                Ok(())
-            })?;
-            Ok::<_, NodeError>(mailbox)
-        };
-        let mailboxes = [
-            start_thread(
-                "admission-bids",
-                ThreadPriority::Normal,
-                SubmissionClass::Bid,
-                FlushDeadline::default(),
-            )?,
-            start_thread(
-                "admission",
-                ThreadPriority::Low,
-                SubmissionClass::Ordinary,
-                flush_deadline,
-            )?,
-        ];
-        Ok(Self { mailboxes, allowance })
+            while let Some(group) = mailbox.wait_for_work(|queue| {
+                let now = Instant::now();
+                queue.take_group(
+                    inbox.get_submission_bytes(),
+                    flush_deadline.get_group_interval(now),
+                    now,
+                )
+            }) {
+                inbox.push_submissions(verifier.verify_group(
+                    group,
+                    Instant::now(),
+                    |refused, refusal| {
+                        inbox.remove_waiting_bid(refused);
+                        // The receiver is gone only while the node stops.
+                        let _ = admission_results
+                            .send((refused.submission_context, AdmissionResult::Refused(refusal)));
+                    },
+                ));
+            }
+            Ok(())
+        })?;
+        Ok(admission)
     }
 
     /// The format of `submissions` must have been checked. Returns those that do not fit, which can
@@ -181,15 +171,12 @@ impl Admission {
     #[must_use]
     pub fn queue_submissions(&self, submissions: Vec<Submission>) -> Vec<Submission> {
         let (mut evicted, allowance_bytes) = (Vec::new(), self.allowance.get_size_bytes());
-        let (bids, ordinary): (Vec<_>, Vec<_>) = (submissions.into_iter())
-            .partition(|it| SubmissionClass::from_submission(it) == SubmissionClass::Bid);
-        for (mailbox, submissions) in self.mailboxes.iter().zip([bids, ordinary]) {
-            if !submissions.is_empty() {
-                mailbox.update_and_wake_if(|queue| {
-                    evicted.extend(queue.add_submissions(submissions, allowance_bytes));
-                    !queue.is_paused()
-                });
-            }
+        if !submissions.is_empty() {
+            self.mailbox.update_and_wake_if(|queue| {
+                queue.is_cutoff_near = self.allowance.is_cutoff_near.load(Ordering::Relaxed);
+                evicted = queue.add_submissions(submissions, allowance_bytes);
+                !queue.is_paused()
+            });
         }
         evicted
     }

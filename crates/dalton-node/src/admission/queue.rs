@@ -9,6 +9,8 @@ use dalton_admission::{FairQueue, QueueItem};
 use super::{MIN_GROUP_INTERVAL, Submission};
 use crate::mailbox::Poll;
 
+const BIDS: usize = 0;
+const ORDINARY: usize = 1;
 /// Of each queue before verification. At 250 bytes per transaction it takes about 150 ms to verify.
 const MAX_QUEUE_BYTES: usize = 8 << 20;
 /// Of each queue after verification, in which connections no longer take turns.
@@ -20,68 +22,63 @@ pub const MAX_GROUP_COST: usize = 512;
 /// Of one connection's turn, and of one signature that is verified alone.
 const TURN_COST: usize = 8;
 
-/// Each has its own queues and its own thread.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum SubmissionClass {
-    Bid,
-    #[default]
-    Ordinary,
+fn get_queue_index(submission: &Submission) -> usize {
+    if submission.transaction.get_body().operation.has_priority() { BIDS } else { ORDINARY }
 }
 
-impl SubmissionClass {
-    pub fn from_submission(submission: &Submission) -> Self {
-        let has_priority = submission.transaction.get_body().operation.has_priority();
-        if has_priority { Self::Bid } else { Self::Ordinary }
-    }
+/// Returns each queue's index with the total up to which it is served. Bids come first. Unless a
+/// cutoff is near, they leave a quarter to other transactions that wait.
+fn list_service_steps(total: usize, is_cutoff_near: bool) -> [(usize, usize); 3] {
+    [(BIDS, if is_cutoff_near { total } else { total / 4 * 3 }), (ORDINARY, total), (BIDS, total)]
 }
 
-/// The submissions of one class that wait for verification.
 #[derive(Default)]
 pub struct Queue {
-    class: SubmissionClass,
-    submissions: FairQueue<Submission>,
-    /// Of the submissions between this queue and the protocol thread, as of the last group.
+    queues: [FairQueue<Submission>; 2],
+    pub is_cutoff_near: bool,
+    /// Of the ordinary submissions between this queue and the protocol thread, as of the last group.
     in_progress_bytes: usize,
-    /// Of the submissions in the last group, or zero if that emptied the queue.
+    /// Of the ordinary submissions in the last group, or zero if that emptied their queue.
     longest_delay: Duration,
     /// While this is set, the thread sleeps until then, and a submission does not wake it.
     paused_until: Option<Instant>,
 }
 
 impl Queue {
-    pub fn new(class: SubmissionClass) -> Self {
-        Self { class, ..Self::default() }
-    }
-
     pub fn is_paused(&self) -> bool {
         self.paused_until.is_some()
     }
 
-    /// Returns the evicted submissions. `allowance_bytes` limits only ordinary ones, queued or in progress.
+    /// Returns the evicted submissions. `allowance_bytes` limits the ordinary ones, queued or in progress.
     pub fn add_submissions(
         &mut self,
         submissions: Vec<Submission>,
         allowance_bytes: usize,
     ) -> Vec<Submission> {
-        let (queue, mut limit_bytes) = (&mut self.submissions, MAX_QUEUE_BYTES);
-        if self.class == SubmissionClass::Ordinary {
-            limit_bytes = limit_bytes.min(allowance_bytes.saturating_sub(self.in_progress_bytes));
-            if self.longest_delay > MAX_QUEUE_DELAY && queue.get_item_count() > MAX_GROUP_COST {
-                limit_bytes = limit_bytes.min(queue.get_size_bytes());
+        let allowance_bytes = allowance_bytes.saturating_sub(self.in_progress_bytes);
+        let (ordinary, mut limit_bytes) =
+            (&self.queues[ORDINARY], MAX_QUEUE_BYTES.min(allowance_bytes));
+        if self.longest_delay > MAX_QUEUE_DELAY && ordinary.get_item_count() > MAX_GROUP_COST {
+            limit_bytes = limit_bytes.min(ordinary.get_size_bytes());
+        }
+        for submission in submissions {
+            self.queues[get_queue_index(&submission)].push_item(submission);
+        }
+        let mut evicted = Vec::new();
+        for (index, limit_bytes) in [(BIDS, MAX_QUEUE_BYTES), (ORDINARY, limit_bytes)] {
+            while self.queues[index].get_size_bytes() > limit_bytes {
+                evicted.extend(self.queues[index].evict_item());
             }
         }
-        submissions.into_iter().for_each(|submission| queue.push_item(submission));
-        let mut evicted = Vec::new();
-        while queue.get_size_bytes() > limit_bytes {
-            evicted.extend(queue.evict_item());
-        }
-        if queue.get_item_count() >= MAX_GROUP_COST {
+        if self.queues[BIDS].get_item_count() > 0
+            || self.queues[ORDINARY].get_item_count() >= MAX_GROUP_COST
+        {
             self.paused_until = None;
         }
         evicted
     }
 
-    /// `verified_bytes` is from [`VerifiedQueue::get_size_bytes`]. A group that empties the queue
+    /// `verified_bytes` is from [`VerifiedQueue::get_size_bytes`]. A group that empties the queues
     /// is followed by a pause of `group_interval`.
     pub fn take_group(
         &mut self,
@@ -89,33 +86,46 @@ impl Queue {
         group_interval: Duration,
         now: Instant,
     ) -> Poll<Vec<Submission>> {
-        let queue = &mut self.submissions;
-        self.in_progress_bytes = verified_bytes[self.class as usize];
+        self.in_progress_bytes = verified_bytes[ORDINARY];
         self.paused_until.take_if(|paused_until| *paused_until <= now);
-        if self.paused_until.is_some() || queue.get_item_count() == 0 {
+        if self.is_paused() || self.is_empty() {
             return Poll::Pending(self.paused_until);
         }
-        if self.in_progress_bytes >= MAX_VERIFIED_BYTES {
-            return Poll::Pending(Some(now + MIN_GROUP_INTERVAL));
-        }
         let (mut group, mut group_cost) = (Vec::new(), 0);
-        while group_cost < MAX_GROUP_COST && queue.get_item_count() > 0 {
-            let mut item_cost = 1;
-            let item_count = queue.take_turn(&mut group, |origin| {
-                // The submissions of a paused connection are refused without verification.
-                if !origin.is_trusted(now) && !origin.is_paused(now) {
-                    item_cost = TURN_COST;
-                }
-                TURN_COST / item_cost
-            });
-            group_cost += item_count * item_cost;
+        for (index, max_cost) in list_service_steps(MAX_GROUP_COST, self.is_cutoff_near) {
+            let queue = &mut self.queues[index];
+            while group_cost < max_cost
+                && queue.get_item_count() > 0
+                && verified_bytes[index] < MAX_VERIFIED_BYTES
+            {
+                let mut item_cost = 1;
+                let item_count = queue.take_turn(&mut group, |origin| {
+                    // The submissions of a paused connection are refused without verification.
+                    if !origin.is_trusted(now) && !origin.is_paused(now) {
+                        item_cost = TURN_COST;
+                    }
+                    TURN_COST / item_cost
+                });
+                group_cost += item_count * item_cost;
+            }
         }
-        self.in_progress_bytes += group.iter().map(Submission::get_size_bytes).sum::<usize>();
-        let is_empty = queue.get_item_count() == 0;
-        let received_at = group.iter().map(|it| it.received_at).min().filter(|_| !is_empty);
-        self.longest_delay = now.saturating_duration_since(received_at.unwrap_or(now));
-        self.paused_until = is_empty.then(|| now + group_interval);
-        Poll::Ready(group)
+        let ordinary = group.iter().filter(|submission| get_queue_index(submission) == ORDINARY);
+        self.in_progress_bytes += ordinary.clone().map(Submission::get_size_bytes).sum::<usize>();
+        if self.queues[ORDINARY].get_item_count() == 0 {
+            self.longest_delay = Duration::ZERO;
+        } else if let Some(received_at) = ordinary.map(|submission| submission.received_at).min() {
+            self.longest_delay = now.saturating_duration_since(received_at);
+        }
+        self.paused_until = self.is_empty().then(|| now + group_interval);
+        if group.is_empty() {
+            Poll::Pending(Some(now + MIN_GROUP_INTERVAL))
+        } else {
+            Poll::Ready(group)
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.get_item_count() == 0)
     }
 }
 
@@ -133,7 +143,7 @@ impl VerifiedQueue {
 
     pub fn add_submissions(&mut self, submissions: Vec<Submission>) {
         for submission in submissions {
-            let index = SubmissionClass::from_submission(&submission) as usize;
+            let index = get_queue_index(&submission);
             self.size_bytes[index] += submission.get_size_bytes();
             self.queues[index].push_back(submission);
         }
@@ -145,13 +155,8 @@ impl VerifiedQueue {
         round: &mut VecDeque<Submission>,
         max_count: usize,
     ) -> usize {
-        use SubmissionClass::{Bid, Ordinary};
-
-        // Bids come first, but leave a quarter to other transactions that wait.
-        for (class, max_count) in
-            [(Bid, max_count / 4 * 3), (Ordinary, max_count), (Bid, max_count)]
-        {
-            let index = class as usize;
+        // Before a cutoff, the ordinary queue here gets nothing while bids wait for verification.
+        for (index, max_count) in list_service_steps(max_count, false) {
             while round.len() < max_count
                 && let Some(submission) = self.queues[index].pop_front()
             {

@@ -1,9 +1,8 @@
 use std::collections::VecDeque;
-use std::sync::Barrier;
 
 use dalton_admission::Origins;
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
-use dalton_types::{AuctionId, Operation, Signature, SignatureCheck, SignatureScheme};
+use dalton_types::{AuctionId, Operation, Signature};
 
 use super::queue::{MAX_GROUP_COST, MAX_VERIFIED_BYTES};
 use super::*;
@@ -137,35 +136,33 @@ fn invalid_signatures_cost_their_sender_even_after_it_reconnects() {
 fn a_full_queue_evicts_only_from_its_heaviest_connection() {
     let mut fixture = Fixture::new();
     let [heavy, light] = [1, 1].map(|byte| fixture.connect_from(byte));
-    for (class, transaction) in [
-        (SubmissionClass::Bid, fixture.sign_bid()),
-        (SubmissionClass::Ordinary, fixture.sign_transfers(1).remove(0)),
-    ] {
-        fixture.queue = Queue::new(class);
+    for transaction in [fixture.sign_bid(), fixture.sign_transfers(1).remove(0)] {
         assert!(!fixture.queue_transactions(&heavy, &vec![transaction.clone(); 50_000]).is_empty());
         let evicted = fixture.queue_transactions(&light, &vec![transaction; 5]);
         assert_eq!((evicted.len(), count_submissions(&evicted, &heavy)), (5, 5));
-        assert_eq!(count_submissions(&fixture.take_group([0; 2]), &light), 5);
     }
+    assert_eq!(count_submissions(&fixture.take_group([0; 2]), &light), 10);
 }
 
 #[test]
 fn the_allowance_and_a_long_delay_limit_only_ordinary_transactions() {
-    for (class, expected_count) in [(SubmissionClass::Bid, 0), (SubmissionClass::Ordinary, 1)] {
-        let mut fixture = Fixture { queue: Queue::new(class), ..Fixture::new() };
-        let (origin, transactions) =
-            (fixture.connect_from(1), vec![fixture.sign_transfers(1).remove(0); 2000]);
-        let submissions = fixture.create_submissions(&origin, &transactions[..1]);
-        assert_eq!(fixture.queue.add_submissions(submissions, 0).len(), expected_count);
-        assert!(fixture.queue_transactions(&origin, &transactions).is_empty());
-        fixture.now += Duration::from_millis(101);
-        fixture.take_group([0; 2]);
-        assert_eq!(fixture.queue_transactions(&origin, &transactions[..1]).len(), expected_count);
+    let mut fixture = Fixture::new();
+    let (origin, transfers) =
+        (fixture.connect_from(1), vec![fixture.sign_transfers(1).remove(0); 2000]);
+    let mixed = [transfers[0].clone(), fixture.sign_bid()];
+    let list_ids = |evicted: Vec<Submission>| {
+        Vec::from_iter(evicted.iter().map(|submission| submission.transaction.get_id()))
+    };
+    let evicted = fixture.queue.add_submissions(fixture.create_submissions(&origin, &mixed), 0);
+    assert_eq!(list_ids(evicted), [mixed[0].get_id()]);
+    assert!(fixture.queue_transactions(&origin, &transfers).is_empty());
+    fixture.now += Duration::from_millis(101);
+    fixture.take_group([0; 2]);
+    assert_eq!(list_ids(fixture.queue_transactions(&origin, &mixed)), [mixed[0].get_id()]);
 
-        // The delay of one burst does not limit the next.
-        fixture.verify_queue();
-        (0..2).for_each(|_| assert!(fixture.queue_transactions(&origin, &transactions).is_empty()));
-    }
+    // The delay of one burst does not limit the next.
+    fixture.verify_queue();
+    (0..2).for_each(|_| assert!(fixture.queue_transactions(&origin, &transfers).is_empty()));
 }
 
 #[test]
@@ -193,7 +190,7 @@ fn known_issue_the_start_of_an_overload_delays_refusals() {
 }
 
 #[test]
-fn a_bid_overtakes_the_verified_transfers_of_its_own_connection() {
+fn a_bid_overtakes_the_transfers_of_its_own_connection_in_both_queues() {
     let (mut fixture, mut verified) = (Fixture::new(), VerifiedQueue::default());
     let (origin, bid) = (fixture.connect_from(1), fixture.sign_bid());
     fixture.queue_transactions(&origin, &vec![fixture.sign_transfers(1).remove(0); 20_000]);
@@ -202,8 +199,6 @@ fn a_bid_overtakes_the_verified_transfers_of_its_own_connection() {
         assert_eq!(group.len(), MAX_GROUP_COST);
         verified.add_submissions(group);
     }
-    assert!(fixture.take_group(verified.get_size_bytes()).is_empty());
-    fixture.queue = Queue::new(SubmissionClass::Bid);
     fixture.queue_transactions(&origin, std::slice::from_ref(&bid));
     let group = fixture.take_group(verified.get_size_bytes());
     assert_eq!(group.len(), 1);
@@ -213,43 +208,29 @@ fn a_bid_overtakes_the_verified_transfers_of_its_own_connection() {
     assert_eq!(round[0].transaction, bid);
 }
 
-/// Blocks each verification of several signatures between two meetings at the barrier.
-struct BlockingScheme(Barrier);
-
-impl SignatureScheme for BlockingScheme {
-    fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
-        if checks.len() > 1 {
-            (0..2).for_each(|_| _ = self.0.wait());
-        }
-        true
-    }
+/// Offers `bid_count` bids and a full group of transfers per verified group, for 2,000 groups.
+fn is_any_bid_evicted(bid_count: usize, is_cutoff_near: bool) -> bool {
+    let mut fixture = Fixture::new();
+    fixture.queue.is_cutoff_near = is_cutoff_near;
+    let origin = fixture.connect_from(1);
+    let bids = vec![fixture.sign_bid(); bid_count];
+    let transfers = vec![fixture.sign_transfers(1).remove(0); MAX_GROUP_COST];
+    let transactions = [bids, transfers].concat();
+    (0..2000).any(|_| {
+        let evicted = fixture.queue_transactions(&origin, &transactions);
+        assert!(fixture.take_group([0; 2]).len() >= MAX_GROUP_COST);
+        evicted.iter().any(|submission| submission.transaction.get_body().operation.is_bid())
+    })
 }
 
 #[test]
-fn a_bid_is_verified_while_a_group_of_transfers_is_in_progress() {
-    let (fixture, mut threads) = (Fixture::new(), ThreadGroup::default());
-    let (inbox, scheme) = (Inbox::new(&threads), Arc::new(BlockingScheme(Barrier::new(2))));
-    let mut context = ChainContext::clone(&fixture.chain.context);
-    context.scheme = scheme.clone();
-    let admission = Admission::start(
-        &mut threads,
-        Arc::new(context),
-        inbox.clone(),
-        mpsc::unbounded_channel().0,
-        Allowance::default(),
-        FlushDeadline::default(),
-    )
-    .unwrap();
-    let (origin, bid) = (fixture.connect_from(1), [fixture.sign_bid()]);
-    let transfers = fixture.create_submissions(&origin, &fixture.sign_transfers(2));
-    assert!(admission.queue_submissions(transfers).is_empty());
-    scheme.0.wait();
-    let evicted = admission.queue_submissions(fixture.create_submissions(&origin, &bid));
-    let mut round = crate::inbox::Queues::default();
-    inbox.take_round(&mut round, Instant::now() + Duration::from_secs(30));
-    scheme.0.wait();
-    assert!(evicted.is_empty());
-    assert_eq!(Vec::from_iter(round.submissions.into_iter().map(|it| it.transaction)), bid);
+fn transfers_displace_no_bid_within_three_quarters_of_the_verification_rate() {
+    assert!(!is_any_bid_evicted(MAX_GROUP_COST / 4 * 3, false));
+}
+
+#[test]
+fn transfers_displace_no_bid_before_a_cutoff() {
+    assert!(!is_any_bid_evicted(MAX_GROUP_COST, true));
 }
 
 #[test]

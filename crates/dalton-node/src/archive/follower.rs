@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_archive::{ArchiveError, ArchiveWriter, verify_block};
-use dalton_types::{BlockHeader, CommittedBlock, Timestamp};
+use dalton_types::{BlockHeader, CertificateError, CommittedBlock, Timestamp};
 use futures_util::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Context;
 use super::source::{BlockSource, IntactBlockReader};
 use crate::NodeError;
-use crate::block_download::is_outside_term;
 
 /// Lets reading and checking overlap with compression.
 const QUEUED_BLOCK_COUNT: usize = 8;
@@ -30,7 +29,7 @@ pub async fn follow_chain(context: &Context) -> NodeError {
     let mut header_after_loss = None;
     loop {
         let last_header = archive.get_last_header();
-        if is_outside_term(&context.client, &last_header) {
+        if context.is_outside_term(&last_header) {
             return NodeError::DiscardedArchiveBlock(last_header.height);
         }
         let (sender, receiver) = mpsc::channel(QUEUED_BLOCK_COUNT);
@@ -91,7 +90,7 @@ async fn read_blocks(
             context.state.lock().received_blocks.record_block(&block);
             // The receiver is dropped only together with this future.
             let _ = sender.send(block).await;
-        } else if is_outside_term(&context.client, &parent) {
+        } else if context.is_outside_term(&parent) {
             tracing::error!(height = %parent.height, "a chain recovery has discarded a certified block");
             return None;
         } else if is_lost && let Some(header) = find_retained_header(context, &parent).await {
@@ -158,6 +157,14 @@ async fn write_blocks(
 }
 
 impl Context {
+    fn is_outside_term(&self, header: &BlockHeader) -> bool {
+        let configurations = self.client.get_known_configurations();
+        matches!(
+            configurations.find_header_context(header),
+            Err(CertificateError::OutsideTerm { .. })
+        )
+    }
+
     /// Stores the configuration proofs that the sources have supplied.
     pub(super) async fn store_configurations(&self) -> Result<(), ArchiveError> {
         let known = self.client.get_known_configurations();

@@ -42,7 +42,7 @@ use crate::error::describe_system_error;
 use crate::node::bind_listener;
 use crate::operator_port::start_operator_port;
 use crate::threads::{ThreadGroup, ThreadPriority, build_runtime};
-use crate::upgrade::wait_for_required_release;
+use crate::upgrade::find_required_release;
 
 /// They wait for sockets and the store. Hashing and compression run on other threads.
 const RUNTIME_THREAD_COUNT: usize = 2;
@@ -131,7 +131,7 @@ impl ArchiveNode {
                     _ = confirmation::confirm_heights(context) => {}
                     _ = auditor.audit_store() => {}
                     _ = auditor::report_read_errors(context) => {}
-                    release = wait_for_required_release(&context.client) => {
+                    release = wait_for_required_release(context) => {
                         stop_signal.report_failure(NodeError::ReleaseRequired { release, handover: None })
                     }
                 }
@@ -149,6 +149,17 @@ impl ArchiveNode {
     pub fn run_until_signal(mut self) -> Result<(), NodeError> {
         self.threads.wait_for_signal()?;
         self.threads.stop_threads()
+    }
+}
+
+/// The client fetches a configuration's proof before it accepts a block of that configuration.
+async fn wait_for_required_release(context: &Context) -> dalton_types::Release {
+    let mut configurations = context.client.subscribe_to_configurations();
+    loop {
+        if let Some(release) = find_required_release(configurations.borrow().get_latest()) {
+            return release;
+        }
+        configurations.changed().await.expect("the client holds the sender");
     }
 }
 

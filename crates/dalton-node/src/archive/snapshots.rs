@@ -8,15 +8,18 @@ use std::time::Duration;
 
 use dalton_archive::{ArchiveError, WindowNumber};
 use dalton_client::Endpoint;
-use dalton_types::{Height, SNAPSHOT_DISTANCE_BLOCKS, SnapshotId};
+use dalton_client_protocol::DataSelection;
+use dalton_types::{Height, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_DISTANCE_BLOCKS, SnapshotId};
 use rand::seq::IndexedRandom;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Context;
-use crate::block_download::download_snapshot;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
+/// They bound what a lying source costs. A million accounts take 71 MB.
+const MAX_SNAPSHOT_BYTES: usize = 2 << 30;
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// The scrub finds further ones again in its next pass.
 const MAX_DAMAGED_COUNT: usize = 1024;
 
@@ -100,6 +103,19 @@ async fn copy_snapshot(
     endpoint: Endpoint,
     id: SnapshotId,
 ) -> Result<(), Box<dyn Error>> {
-    let bytes = download_snapshot(&context.client, endpoint, id.height).await?;
+    let download = async {
+        let selection = DataSelection::Snapshot { height: id.height };
+        let mut stream = context.client.open_data_stream(endpoint, selection).await?;
+        let mut bytes = Vec::new();
+        while bytes.len() < MAX_SNAPSHOT_BYTES {
+            let chunk = stream.read_chunk().await?;
+            bytes.extend(&chunk);
+            if chunk.len() < SNAPSHOT_CHUNK_BYTES {
+                return Ok::<_, Box<dyn Error>>(bytes);
+            }
+        }
+        Err(format!("snapshot {} has more than {MAX_SNAPSHOT_BYTES} bytes", id.height).into())
+    };
+    let bytes = timeout(DOWNLOAD_TIMEOUT, download).await??;
     Ok(context.archive.store_snapshot(id, bytes.into()).await?)
 }

@@ -9,21 +9,21 @@ use dalton_archive::BlockError;
 use dalton_client::{DataStream, DataStreamError, Endpoint};
 use dalton_client_protocol::{ARCHIVE_INDEX, DataSelection, QueryError};
 use dalton_types::{
-    BlockHeader, BlockRecord, CommittedBlock, ConfigurationChain, Height, HeightRange, Signer,
-    Timestamp, ValidatorIndex,
+    BlockHeader, BlockRecord, CommittedBlock, ConfigurationChain, Digest, Height, HeightRange,
+    Signer, Timestamp, ValidatorIndex,
 };
-use futures_util::future::try_join;
+use futures_util::future::{join_all, try_join};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Context;
 use super::confirmation::CONFIRMATION_LIFETIME;
-use crate::block_download::{
-    OpenStream, SOURCE_TERM, SourceError, download_block, query_sources, receive_batches,
-    verify_certificate,
-};
 
+/// After this time the next source takes over, which spreads the load, and limits the delay that
+/// a slow or lying source can cause. It is also the timeout for one block.
+const SOURCE_TERM: Duration = Duration::from_secs(30);
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(2);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DESCRIBED_FAILURES: usize = 4;
 /// How long validators must deny holding a block before it counts as lost.
 const LOSS_DELAY: Duration = Duration::from_secs(10);
@@ -58,6 +58,27 @@ pub struct SourceFailure {
     cause: SourceError,
 }
 
+#[derive(Debug, thiserror::Error)]
+enum SourceError {
+    #[error(transparent)]
+    Stream(#[from] DataStreamError),
+    #[error(transparent)]
+    InvalidBlock(#[from] BlockError),
+    #[error(
+        "the block has another height or time than requested, or content that does not match its header"
+    )]
+    Mismatch,
+    #[error("the block took longer than {SOURCE_TERM:?}")]
+    TimedOut,
+}
+
+struct OpenStream {
+    stream: DataStream,
+    endpoint: Endpoint,
+    next_height: Height,
+    opened_at: Instant,
+}
+
 pub struct BlockSource<'a> {
     context: &'a Context,
     open: Option<OpenStream>,
@@ -81,7 +102,10 @@ impl<'a> BlockSource<'a> {
         height: Height,
         check_record: impl Fn(&ConfigurationChain, &BlockRecord) -> Result<(), BlockError>,
     ) -> Result<Arc<CommittedBlock>, NoSource> {
-        let mut open = self.open.take().filter(|open| open.can_supply_height(height));
+        let mut open = self
+            .open
+            .take()
+            .filter(|open| open.next_height == height && open.opened_at.elapsed() < SOURCE_TERM);
         let mut endpoints = self.context.client.list_validator_endpoints();
         endpoints.shuffle(&mut rand::rng());
         let mut endpoints: VecDeque<_> =
@@ -89,18 +113,18 @@ impl<'a> BlockSource<'a> {
         let (mut causes, mut has_archives) = (Vec::new(), false);
         let (mut denying_validators, mut may_be_archived) = (BTreeSet::new(), false);
         while let Some(endpoint) = endpoints.pop_front() {
-            let read =
-                download_block(&self.context.client, &endpoint, open.take(), height, &check_record);
-            let error = match read.await {
-                Ok((block, open)) => {
-                    self.open = Some(open);
-                    return Ok(block);
-                }
+            let read = self.read_from(&endpoint, open.take(), height, &check_record);
+            let error = match timeout(SOURCE_TERM, read).await.unwrap_or(Err(SourceError::TimedOut))
+            {
+                Ok(block) => return Ok(block),
                 Err(error) => error,
             };
             tracing::debug!(%height, source = endpoint.redact_address(), %error, "cannot read a block");
             causes.push(format!("{}: {error}", endpoint.redact_address()));
-            let is_denied = error.is_not_retained();
+            let is_denied = matches!(
+                error,
+                SourceError::Stream(DataStreamError::Refused(QueryError::NotRetained))
+            );
             match endpoint.validator {
                 ARCHIVE_INDEX => {
                     may_be_archived |= !is_denied && self.context.is_active_archive(&endpoint)
@@ -122,6 +146,32 @@ impl<'a> BlockSource<'a> {
         let validators = &configurations.get_latest().validators;
         let is_denied = validators.sum_stake(denying_validators) >= validators.get_witness_stake();
         Err(NoSource { height, is_denied, may_be_archived, causes })
+    }
+
+    async fn read_from(
+        &mut self,
+        endpoint: &Endpoint,
+        open: Option<OpenStream>,
+        height: Height,
+        check_record: impl Fn(&ConfigurationChain, &BlockRecord) -> Result<(), BlockError>,
+    ) -> Result<Arc<CommittedBlock>, SourceError> {
+        let client = &self.context.client;
+        let (mut stream, opened_at) = match open {
+            Some(open) => (open.stream, open.opened_at),
+            None => {
+                let selection = DataSelection::Blocks { first_height: height };
+                (client.open_data_stream(endpoint.clone(), selection).await?, Instant::now())
+            }
+        };
+        let record = stream.read_record().await?;
+        check_record(&client.get_known_configurations(), &record)?;
+        let block = receive_batches(self.context, &mut stream, record).await?;
+        if block.record.header.height != height {
+            return Err(SourceError::Mismatch);
+        }
+        let (endpoint, next_height) = (endpoint.clone(), height.add_blocks(1));
+        self.open = Some(OpenStream { stream, endpoint, next_height, opened_at });
+        Ok(Arc::new(block))
     }
 }
 
@@ -148,8 +198,7 @@ impl<'a> IntactBlockReader<'a> {
     pub async fn read_block(&mut self) -> Result<Option<Arc<CommittedBlock>>, SourceFailure> {
         let context = self.context;
         let Some((record, mut stream)) = self.read_record().await? else { return Ok(None) };
-        let result =
-            timeout_at(self.deadline, receive_batches(&context.client, &mut stream, record)).await;
+        let result = timeout_at(self.deadline, receive_batches(context, &mut stream, record)).await;
         self.stream = Some(stream);
         let block = result.unwrap_or(Err(SourceError::TimedOut));
         block.map(|block| Some(block.into())).map_err(|cause| self.create_failure(cause))
@@ -199,6 +248,34 @@ impl<'a> IntactBlockReader<'a> {
     }
 }
 
+fn verify_certificate(
+    configurations: &ConfigurationChain,
+    record: &BlockRecord,
+) -> Result<(), BlockError> {
+    let chain = configurations.find_header_context(&record.header)?;
+    Ok(record.proof.verify(chain, &record.header)?)
+}
+
+/// The header of `record` must be authenticated.
+async fn receive_batches(
+    Context { client, .. }: &Context,
+    stream: &mut DataStream,
+    record: BlockRecord,
+) -> Result<CommittedBlock, SourceError> {
+    // The certified batch list bounds what is buffered.
+    if Digest::hash_value(&record.batches) != record.header.batches_hash {
+        return Err(SourceError::Mismatch);
+    }
+    let mut batches = Vec::with_capacity(record.batches.len());
+    for batch in &record.batches {
+        batches.push(stream.read_batch(batch.id).await?);
+    }
+    let chain_id = client.get_context().chain_id;
+    let assemble = move || CommittedBlock::assemble(chain_id, record, batches);
+    let block = tokio::task::spawn_blocking(assemble).await.ok().flatten();
+    block.ok_or(SourceError::Mismatch)
+}
+
 impl Context {
     /// Returns the other registered archives, or `None` if the validators have never listed them.
     pub(super) async fn list_archives(&self) -> Option<Vec<Endpoint>> {
@@ -237,18 +314,14 @@ impl Context {
     pub(super) async fn list_first_times(&self) -> BTreeMap<ValidatorIndex, Timestamp> {
         let read_time =
             async |mut stream: DataStream| Ok(stream.read_record().await?.header.time_ms);
-        query_sources(&self.client, DataSelection::FirstRecord, read_time)
-            .await
-            .into_iter()
-            .collect()
+        self.query_validators(DataSelection::FirstRecord, read_time).await.into_iter().collect()
     }
 
     /// Returns the unverified prunable range of each validator. That of one which does not answer
     /// comes from a random peer, so a faulty peer can only delay its pruning.
     pub(super) async fn list_prunable_ranges(&self) -> BTreeMap<ValidatorIndex, HeightRange> {
         let read_ranges = async |mut stream: DataStream| stream.read_prunable_ranges().await;
-        let mut answers =
-            query_sources(&self.client, DataSelection::PrunableRanges, read_ranges).await;
+        let mut answers = self.query_validators(DataSelection::PrunableRanges, read_ranges).await;
         answers.shuffle(&mut rand::rng());
         let find_range = |index| {
             let own_answer = answers.iter().find(|(sender, _)| *sender == index);
@@ -259,5 +332,21 @@ impl Context {
         let configurations = self.client.get_known_configurations();
         let index_count = configurations.get_latest().validators.get_count() as u16;
         (0..index_count).map(ValidatorIndex).filter_map(find_range).collect()
+    }
+
+    /// Asks all validators at once.
+    async fn query_validators<T>(
+        &self,
+        selection: DataSelection,
+        read_answer: impl AsyncFn(DataStream) -> Result<T, DataStreamError>,
+    ) -> Vec<(ValidatorIndex, T)> {
+        let query_validator = async |endpoint: Endpoint| {
+            let index = endpoint.validator;
+            let stream = self.client.open_data_stream(endpoint, selection).await;
+            Some((index, read_answer(stream.ok()?).await.ok()?))
+        };
+        let endpoints = self.client.list_validator_endpoints().into_iter();
+        let reads = endpoints.map(|endpoint| timeout(SURVEY_TIMEOUT, query_validator(endpoint)));
+        join_all(reads).await.into_iter().flatten().flatten().collect()
     }
 }

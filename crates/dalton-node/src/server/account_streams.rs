@@ -87,8 +87,8 @@ impl Server {
         let (readers, connections): (Vec<_>, Vec<_>) =
             connection_ids.into_iter().filter_map(find_reader).unzip();
         let height = self.backend.recent_blocks.get_last_height();
-        let inspection = self.read_ledger(move |ledger, status| {
-            let read = |reader| read_clearance(ledger, reader);
+        let inspection = self.backend.inbox.inspect_validator(move |validator, status| {
+            let read = |reader| read_clearance(validator.get_ledger(), reader);
             (Vec::from_iter(readers.into_iter().map(read)), status.is_current)
         });
         let (clearances, is_current) = inspection.await?;

@@ -24,9 +24,6 @@ use crate::throttle::LogThrottle;
 
 /// While a connection has more unsent bytes, its requests are not read and its blocks not loaded.
 const PAUSE_OUTPUT_BYTES: usize = 1 << 20;
-/// This many unsent bytes of proofs do not pause the requests. One block gives a busy client
-/// megabytes of them, and its bids must not wait until those are sent.
-const MAX_EXEMPT_PROOF_BYTES: usize = 16 << 20;
 /// A block stream pauses earlier, so that a stalled reader costs the encoding of one block.
 const PAUSE_STREAM_BYTES: usize = 16 << 10;
 /// The limit on the unsent bytes of all connections.
@@ -48,8 +45,6 @@ pub struct Connection {
     queued_output: RefCell<Vec<u8>>,
     /// The queued bytes plus those of the write in progress.
     unsent_bytes: Cell<usize>,
-    /// The part of `unsent_bytes` that is proofs.
-    unsent_proof_bytes: Cell<usize>,
     total_output_bytes: Rc<Cell<usize>>,
     /// When the write in progress started.
     write_started_at: Cell<Option<Instant>>,
@@ -96,7 +91,6 @@ impl Connection {
             expired_submissions: Default::default(),
             queued_output: Default::default(),
             unsent_bytes: Default::default(),
-            unsent_proof_bytes: Default::default(),
             write_started_at: Default::default(),
             header_height: Default::default(),
             is_closed: Default::default(),
@@ -134,9 +128,7 @@ impl Connection {
         if self.header_height.replace(height) != height {
             self.append_output(|output| output.extend(&source.header_frame));
         }
-        let old_bytes = self.unsent_bytes.get();
         self.send_response(&Response::Included(proof));
-        self.unsent_proof_bytes.update(|sum| sum + self.unsent_bytes.get() - old_bytes);
     }
 
     pub fn append_output(&self, append: impl FnOnce(&mut Vec<u8>)) {
@@ -176,21 +168,16 @@ impl Connection {
         slot.run_until_evicted(stream).await.ok_or(QueryError::Overloaded)?
     }
 
-    pub async fn wait_for_request_space(&self) {
-        let get_exempt_bytes = || self.unsent_proof_bytes.get().min(MAX_EXEMPT_PROOF_BYTES);
-        self.wait_for_unsent_bytes(|| PAUSE_OUTPUT_BYTES + get_exempt_bytes()).await;
-    }
-
     pub async fn wait_for_output_space(&self) {
-        self.wait_for_unsent_bytes(|| PAUSE_OUTPUT_BYTES).await;
+        self.wait_for_unsent_bytes(PAUSE_OUTPUT_BYTES).await;
     }
 
     pub async fn wait_for_stream_space(&self) {
-        self.wait_for_unsent_bytes(|| PAUSE_STREAM_BYTES).await;
+        self.wait_for_unsent_bytes(PAUSE_STREAM_BYTES).await;
     }
 
-    async fn wait_for_unsent_bytes(&self, get_max_bytes: impl Fn() -> usize) {
-        while self.unsent_bytes.get() > get_max_bytes() {
+    async fn wait_for_unsent_bytes(&self, max_bytes: usize) {
+        while self.unsent_bytes.get() > max_bytes {
             self.output_sent.notified().await;
         }
     }
@@ -220,7 +207,7 @@ impl Connection {
     /// Sends output as it is queued, and ends the stream after [`Self::send_closing`].
     pub async fn write_output(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
         loop {
-            let (output, proof_bytes) = (self.queued_output.take(), self.unsent_proof_bytes.get());
+            let output = self.queued_output.take();
             if output.is_empty() {
                 if self.is_closed() {
                     return writer.shutdown().await;
@@ -236,7 +223,6 @@ impl Connection {
             tokio::time::timeout(WRITE_TIMEOUT, writer.flush()).await??;
             self.write_started_at.set(None);
             self.set_unsent_bytes(self.unsent_bytes.get().saturating_sub(output.len()));
-            self.unsent_proof_bytes.update(|sum| sum - proof_bytes);
             self.output_sent.notify_waiters();
         }
     }
@@ -350,31 +336,6 @@ mod tests {
         };
         let _registrations: Vec<_> = (0..1000).map(queue_output).collect();
         assert!(connections.output_bytes.get() <= MAX_TOTAL_OUTPUT_BYTES);
-    }
-
-    #[tokio::test]
-    async fn unsent_proofs_pause_the_requests_later_than_other_output() {
-        let chain = dalton_types::testing::TestChain::new(&[1], 1);
-        let time_ms = dalton_types::testing::GENESIS_TIME_MS;
-        let transfer = chain.sign_transfer(0, time_ms.add_ms(1000));
-        let block = chain.commit_block(
-            &chain.context.genesis_header,
-            vec![chain.create_batch(0, time_ms, &[transfer])],
-        );
-        let origin =
-            dalton_admission::Origins::default().create_origin([0; 4].into(), Instant::now());
-        let (connection, source) =
-            (Connection::new(0, origin, Rc::default()), ProofSource::new(&block));
-        for (is_proof, expected_mib) in [(true, 17), (false, 1)] {
-            while connection.wait_for_request_space().now_or_never().is_some() {
-                match is_proof {
-                    true => connection.send_proof(&source, 0),
-                    false => connection.send_refusal(0, Refusal::Overloaded),
-                }
-            }
-            assert_eq!(connection.unsent_bytes.get() >> 20, expected_mib);
-            assert!(connection.write_output(tokio::io::sink()).now_or_never().is_none());
-        }
     }
 
     #[test]

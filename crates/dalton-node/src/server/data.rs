@@ -1,4 +1,4 @@
-//! Whole blocks and snapshots for archives and gateways.
+//! Whole blocks and snapshots for archives.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -14,9 +14,7 @@ use super::blocks::DiskLane;
 use super::{Server, Service, StreamSender};
 
 /// An archive has one stream of blocks, one of a snapshot, and one for a repair or a survey.
-/// A gateway has one of blocks.
-pub const MAX_DATA_STREAMS: usize =
-    3 * MAX_ARCHIVE_COUNT + dalton_types::MAX_GATEWAY_COUNT as usize;
+pub const MAX_DATA_STREAMS: usize = 3 * MAX_ARCHIVE_COUNT;
 /// The limit for one stream: 400,000 transactions of 250 bytes per second.
 const BYTES_PER_SECOND: f64 = 100e6;
 /// The unused allowance that a stream keeps.

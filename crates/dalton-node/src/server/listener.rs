@@ -308,7 +308,7 @@ pub trait Service: Sized + 'static {
         handshake?;
         let mut turn_request_count = 0;
         loop {
-            connection.wait_for_request_space().await;
+            connection.wait_for_output_space().await;
             let first_request = frames.read_frame().await?;
             connection.origin.wait_until_resumed().await;
             if !matches!(first_request, Request::Submit { .. } | Request::SubmitAcknowledged { .. })

@@ -59,8 +59,6 @@ pub struct Backend {
     pub recent_blocks: RecentBlocks,
     pub reader: BlockReader,
     pub snapshots: dalton_storage::SnapshotStore,
-    /// At a gateway, it answers what a validator's protocol thread does.
-    pub gateway: Option<std::sync::Arc<crate::gateway::GatewayState>>,
 }
 
 struct Server {

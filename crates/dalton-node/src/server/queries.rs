@@ -60,14 +60,7 @@ impl Server {
             Query::ReplicationStatus => {
                 Ok(Reply::ReplicationStatus(self.get_replication_status(connection).await?))
             }
-            Query::WitnessedAuction(auction_id) => {
-                let gateway = self.backend.gateway.as_ref().ok_or(QueryError::NotRetained)?;
-                gateway.fetch_witnessed_auction(auction_id).await
-            }
             Query::ClockStatus => {
-                if let Some(gateway) = &self.backend.gateway {
-                    return gateway.fetch_clock_status().await;
-                }
                 let _turn = connection.acquire_load_turn().await;
                 let status =
                     self.inspect_validator(connection, |validator, _| validator.get_clock_status());
@@ -249,9 +242,6 @@ impl Server {
         &self,
         connection: &Connection,
     ) -> Result<ReplicationStatus, QueryError> {
-        if let Some(gateway) = &self.backend.gateway {
-            return Ok(gateway.get_replication_status());
-        }
         let reader = self.backend.reader.clone();
         self.inspect_validator(connection, move |validator, status| {
             get_replication_status(validator, status, &reader)
@@ -268,25 +258,10 @@ impl Server {
         connection: &Connection,
         inspect: impl FnOnce(&Ledger, ValidatorStatus) -> T + Send + 'static,
     ) -> Result<T, QueryError> {
-        if let Some(gateway) = &self.backend.gateway {
-            return Ok(gateway.inspect_ledger(inspect));
-        }
         self.inspect_validator(connection, |validator, status| {
             inspect(validator.get_ledger(), status)
         })
         .await
-    }
-
-    /// As [`Self::inspect_ledger`], for no connection. Returns `None` if the node is overloaded.
-    pub(super) async fn read_ledger<T: Send + 'static>(
-        &self,
-        inspect: impl FnOnce(&Ledger, ValidatorStatus) -> T + Send + 'static,
-    ) -> Option<T> {
-        let Some(gateway) = &self.backend.gateway else {
-            let inspect = |validator: &Validator, status| inspect(validator.get_ledger(), status);
-            return self.backend.inbox.inspect_validator(inspect).await;
-        };
-        Some(gateway.inspect_ledger(inspect))
     }
 
     /// Runs `inspect` on the protocol thread.
@@ -307,7 +282,6 @@ impl Server {
 
 pub(super) fn read_clearance(ledger: &Ledger, Reader { account, key }: Reader) -> Clearance {
     if ledger.get_context().validators.find_index(&key).is_some()
-        || ledger.get_context().parameters.gateways.iter().any(|it| it.public_key == key)
         || ledger.list_archives().iter().any(|archive| archive.public_key == key)
     {
         return Clearance::Node;

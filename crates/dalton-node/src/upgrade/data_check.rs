@@ -1,14 +1,12 @@
 //! Whether this binary can take over a node's files. It changes none, so the node may be running.
 
-use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use dalton_archive::Archive;
 use dalton_client::files;
 use dalton_ledger::Ledger;
-use dalton_storage::{ReadOnlyStorage, StorageConfig, StorageError};
-use dalton_types::{Genesis, Height, Release};
+use dalton_storage::{ReadOnlyStorage, StorageError};
+use dalton_types::{Height, Release};
 use serde::{Deserialize, Serialize};
 
 use super::{find_required_release, get_running_release};
@@ -16,7 +14,7 @@ use crate::node::Credentials;
 use crate::recovery::load_genesis_ledger;
 use crate::sealing::load_secrets;
 use crate::threads::lower_thread_priority;
-use crate::{ArchiveConfig, GatewayConfig, NodeConfig, NodeError};
+use crate::{ArchiveConfig, NodeConfig, NodeError};
 
 /// The output of the `check-data` commands. An earlier release reads it, so fields are only added.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -29,27 +27,9 @@ pub struct DataCheck {
 
 /// Reads the keys, the log and the sealing shares, loads a snapshot and replays the blocks after it.
 pub fn check_validator_data(config: &NodeConfig) -> Result<DataCheck, NodeError> {
-    let credentials = Credentials::load(config)?;
-    let storage_config = credentials.create_storage_config(config);
-    check_data_directory(&storage_config, &credentials.genesis, config.account_table_file.as_ref())
-}
-
-/// Acts as [`check_validator_data`].
-pub fn check_gateway_data(config: &GatewayConfig) -> Result<DataCheck, NodeError> {
-    let (genesis, context) = config.load_chain()?;
-    files::load_private_key(&config.key_file)?;
-    let storage_config = config.create_storage_config(context);
-    check_data_directory(&storage_config, &genesis, config.account_table_file.as_ref())
-}
-
-fn check_data_directory(
-    config: &StorageConfig,
-    genesis: &Genesis,
-    account_table_file: Option<&PathBuf>,
-) -> Result<DataCheck, NodeError> {
     lower_thread_priority();
-    let release = get_running_release();
-    let storage = match ReadOnlyStorage::open(config) {
+    let (credentials, release) = (Credentials::load(config)?, get_running_release());
+    let storage = match ReadOnlyStorage::open(&credentials.create_storage_config(config)) {
         Err(StorageError::NotInitialized(_)) => {
             return Ok(DataCheck { release, height: Height(0), replayed_block_count: 0 });
         }
@@ -63,13 +43,12 @@ fn check_data_directory(
     let newest_height = heights.pop();
     let snapshot = (heights.into_iter().rev().chain(newest_height))
         .find_map(|height| storage.open_snapshot(height).transpose());
-    let context = config.context.clone();
+    let context = credentials.identity.context.clone();
     let mut ledger = match snapshot.transpose()? {
-        Some(reader) => Ledger::from_increment(context, reader, |height| {
-            let base = storage.open_snapshot(height).map_err(io::Error::other)?;
-            base.ok_or(io::ErrorKind::NotFound.into())
-        })?,
-        None => load_genesis_ledger(context, genesis, account_table_file)?,
+        Some(reader) => Ledger::from_snapshot(context, reader)?,
+        None => {
+            load_genesis_ledger(context, &credentials.genesis, config.account_table_file.as_ref())?
+        }
     };
     let mut replayed_block_count = 0;
     while let Some(block) = storage.read_block(ledger.get_height().add_blocks(1))? {

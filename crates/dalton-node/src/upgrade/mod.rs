@@ -20,11 +20,9 @@ use std::sync::LazyLock;
 
 use dalton_types::Release;
 
-pub use self::data_check::{
-    DataCheck, check_archive_data, check_gateway_data, check_validator_data,
-};
-pub use self::exec::{ProcessHandover, Successor};
-pub(crate) use self::exec::{take_handover, take_inherited_snapshot};
+pub use self::data_check::{DataCheck, check_archive_data, check_validator_data};
+pub use self::exec::Successor;
+pub(crate) use self::exec::take_handover;
 pub(crate) use self::monitor::start_release_monitor;
 pub use self::store::ReleaseStore;
 pub(crate) use self::store::check_data_directory_user;
@@ -63,17 +61,6 @@ pub fn get_running_release() -> Release {
 /// Returns the release of `context` if this binary is too old for it.
 pub(crate) fn find_required_release(context: &dalton_types::ChainContext) -> Option<Release> {
     context.parameters.release.filter(|&release| release > get_running_release())
-}
-
-/// The client fetches a configuration's proof before it accepts a block of that configuration.
-pub(crate) async fn wait_for_required_release(client: &dalton_client::Client) -> Release {
-    let mut configurations = client.subscribe_to_configurations();
-    loop {
-        if let Some(release) = find_required_release(configurations.borrow().get_latest()) {
-            return release;
-        }
-        configurations.changed().await.expect("the client holds the sender");
-    }
 }
 
 fn describe_io_error(

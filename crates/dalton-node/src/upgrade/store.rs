@@ -54,14 +54,6 @@ impl ReleaseStore {
         }))
     }
 
-    /// Acts as [`Self::for_validator`].
-    pub fn for_gateway(config_file: &Path) -> Result<Self, ConfigError> {
-        let default = config_file.with_file_name(crate::GatewayConfig::default().data_directory);
-        Ok(Self::in_data_directory(
-            &read_path_key(config_file, "data_directory")?.unwrap_or(default),
-        ))
-    }
-
     /// Acts as [`Self::for_validator`]. The store is beside `progress_file`.
     pub fn for_archive(config_file: &Path) -> Result<Self, ConfigError> {
         let progress_file = read_path_key(config_file, "progress_file")?

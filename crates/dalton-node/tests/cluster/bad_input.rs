@@ -139,10 +139,8 @@ async fn corrupted_peer_frames_stop_no_validator() {
     let config = NetworkConfig::new(cluster.chain.context.clone(), key, addresses);
     let (event_sender, mut events) = mpsc::unbounded_channel();
     let listener = cluster.peer_sockets[3].try_clone().unwrap();
-    let network = Network::start(config, listener, move |events| {
-        events.for_each(|event| drop(event_sender.send(event)))
-    })
-    .unwrap();
+    let network =
+        Network::start(config, listener, move |event| drop(event_sender.send(event))).unwrap();
     cluster.start_nodes(0..3).await;
     let unauthenticated = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     unauthenticated.send_to(&[0xff; 1000], cluster.configs[0].peer_listen_address).unwrap();

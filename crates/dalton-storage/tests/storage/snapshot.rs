@@ -37,13 +37,12 @@ fn newest_three_are_kept_and_corrupt_ones_do_not_open() {
         write_content(&store, height).unwrap();
         assert_newest_height(&store, height);
     }
-    store.prune_snapshots(|height| height >= Height(2)).unwrap();
+    store.prune_snapshots(Height(2)).unwrap();
     assert_eq!(store.list_heights().unwrap(), [2, 3, 4, 5].map(Height));
-    store.prune_snapshots(|_| false).unwrap();
+    store.prune_snapshots(Height(9)).unwrap();
     assert_eq!(store.list_heights().unwrap(), [3, 4, 5].map(Height));
 
     fixture.flip_byte("snapshots/000000000005", 600_000);
-    assert!(store.stream_snapshot(Height(5)).unwrap().read_to_end(&mut Vec::new()).is_err());
     assert_newest_height(&store, 4);
     // This cuts the file at a frame boundary.
     let path = fixture.get_path("snapshots/000000000004");

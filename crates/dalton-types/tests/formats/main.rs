@@ -5,7 +5,6 @@ mod batches;
 mod certificates;
 mod configurations;
 mod decoding;
-mod gateways;
 mod genesis;
 mod golden;
 mod merkle;

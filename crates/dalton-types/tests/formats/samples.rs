@@ -17,7 +17,6 @@ pub fn create_chain() -> TestChain {
             recovery_leaders: Vec::new(),
             operator_controls: None,
             release: None,
-            gateways: Vec::new(),
         };
     })
 }

@@ -182,24 +182,3 @@ proptest! {
         prop_assert!(!changed.into_iter().any(verify_differentially));
     }
 }
-
-#[test]
-fn the_batch_key_check_accepts_usable_keys_and_no_batch_with_another_key() {
-    // The second group has both signs of each unreduced `y`, and of the values around them.
-    let random_keys = (0..20_000_u32).map(|index| PublicKey(Digest::hash_value(&index).0));
-    let boundary_keys = (0xe8..=0xff).flat_map(|first_byte| {
-        [0x7f, 0xff].map(|last_byte| {
-            let mut bytes = [0xff; 32];
-            (bytes[0], bytes[31]) = (first_byte, last_byte);
-            PublicKey(bytes)
-        })
-    });
-    let (usable, unusable): (Vec<_>, Vec<_>) =
-        random_keys.chain(boundary_keys).partition(|key| key.check_usable().is_ok());
-    assert!(Ed25519.passes_batch_key_check(&usable));
-    // An even number of non-squares has a square product.
-    let single_keys = unusable.rchunks(1).take(32);
-    for added in single_keys.chain([&unusable[..2], &[unusable[0]; 2], &unusable[..4000]]) {
-        assert!(!Ed25519.passes_batch_key_check(&[&usable, added].concat()), "{}", added[0]);
-    }
-}

@@ -102,7 +102,7 @@ async fn get_past_balance(
 }
 
 async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {
-    let StateAtHeight { height, value, gateway } = client.get_account(public_key).await?;
+    let StateAtHeight { height, value } = client.get_account(public_key).await?;
     let Some(Account { balance_cents, roles }) = value else {
         let message = format!("account {public_key} is not registered at height {height}");
         return Err(ExitStatus::NotFound.create_error(message));
@@ -135,6 +135,5 @@ async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {
         report.json["keys"] = json!(profile.keys);
     }
     report.add_field("As of block", height, "height", height);
-    report.add_claimant(gateway);
     Ok(report)
 }

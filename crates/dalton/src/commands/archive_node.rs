@@ -1,18 +1,18 @@
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf, absolute};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use dalton_archive::StoreLocation;
-use dalton_client::Client;
+use dalton_client::{Client, files};
 use dalton_node::{ArchiveConfig, ArchiveNode, ReleaseStore};
-use dalton_types::{ArchiveConfirmation, find_archived_height};
+use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
-use super::follower_init::FollowerArguments;
 use super::node::{load_config_in_node_release, report_findings, run_daemon};
 use super::stage::{StageArguments, report_data_check};
 use crate::connection::{ConnectionArguments, TlsArguments};
-use crate::format::{format_time, quote_path};
+use crate::format::{format_path, format_time, quote_path};
 use crate::output::{ExitStatus, Output, Report, format_field};
 use crate::runtime::block_on;
 
@@ -59,12 +59,35 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct InitArguments {
-    #[command(flatten)]
-    node: FollowerArguments,
+    /// The config file to create; it must not exist
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The chain's genesis file
+    #[arg(long, value_name = "FILE", env = "DALTON_GENESIS")]
+    genesis: PathBuf,
+    /// The validators' client addresses [default: endpoints.json beside the genesis file]
+    #[arg(long, value_name = "FILE", env = "DALTON_ENDPOINTS")]
+    endpoints: Option<PathBuf>,
+    /// The archive node's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
     /// A directory, or s3://BUCKET/PREFIX?credentials=FILE&endpoint=URL&region=NAME; relative paths
     /// start at the config file's directory
     #[arg(long, value_name = "LOCATION", default_value = "store")]
     store: String,
+    /// The address for clients [default: 127.0.0.1:7500]
+    #[arg(long, value_name = "IP:PORT")]
+    client_listen: Option<SocketAddr>,
+    /// The address for the HTTP API [default: none]
+    #[arg(long, value_name = "IP:PORT")]
+    http_listen: Option<SocketAddr>,
+    /// The address for /metrics, /live and /ready [default: none]
+    #[arg(long, value_name = "IP:PORT")]
+    operator_listen: Option<SocketAddr>,
+    /// `public` lets anyone read every balance, bid and loan, also without TLS
+    #[arg(long, value_name = "private|public", env = "DALTON_READ_ACCESS")]
+    #[arg(value_parser = crate::input::parse_variant::<dalton_node::ReadAccess>)]
+    read_access: Option<dalton_node::ReadAccess>,
 }
 
 impl Command {
@@ -112,22 +135,37 @@ impl Command {
 
 impl InitArguments {
     fn run(self) -> Result<Report> {
-        let (node, defaults) = (&self.node, ArchiveConfig::default());
-        let (public_key, endpoints) = node.load_files()?;
+        files::load_genesis(&self.genesis)?;
+        let public_key = files::load_private_key(&self.key)?.get_public_key();
+        let key_address = public_key.to_address();
+        let endpoints_file =
+            self.endpoints.unwrap_or(self.genesis.with_file_name("endpoints.json"));
+        let defaults = ArchiveConfig::default();
         let config = ArchiveConfig {
-            genesis_file: absolute(&node.genesis)?,
-            key_file: absolute(&node.key)?,
+            genesis_file: absolute(self.genesis)?,
+            key_file: absolute(self.key)?,
             store: self.store.into(),
-            endpoints,
-            client_listen_address: node.client_listen.unwrap_or(defaults.client_listen_address),
-            http_listen_address: node.http_listen,
-            operator_listen_address: node.operator_listen,
-            read_access: node.read_access,
+            endpoints: files::load_endpoints(&endpoints_file)?,
+            client_listen_address: self.client_listen.unwrap_or(defaults.client_listen_address),
+            http_listen_address: self.http_listen,
+            operator_listen_address: self.operator_listen,
+            read_access: self.read_access,
             ..defaults
         };
         config.store.check_syntax()?;
-        let registration = format!("--set-archive {} HOST:PORT", public_key.to_address());
-        node.create_config_file(|path| config.save(path), public_key, "archive", &registration)
+        let (path, directory) = (&self.config, self.config.with_file_name(""));
+        std::fs::create_dir_all(&directory)
+            .with_context(|| format!("cannot create directory {}", directory.display()))?;
+        config.save(path)?;
+        let mut report = Report::new("", json!({}));
+        report.add_field("Config file", path.display(), "config_file", format_path(path));
+        report.add_field("Public key", public_key, "public_key", public_key);
+        report.text += &format!(
+            "\nNext: have it registered (dalton validator propose --set-archive {key_address} \
+             HOST:PORT), and run\n  dalton archive start --config {}",
+            quote_path(path)
+        );
+        Ok(report)
     }
 }
 

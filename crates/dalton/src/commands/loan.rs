@@ -93,26 +93,25 @@ impl Command {
 }
 
 async fn show_loan(client: &Client, id: LoanId) -> Result<Report> {
-    let StateAtHeight { height, value, gateway } = client.get_loan(id).await?;
+    let StateAtHeight { height, value } = client.get_loan(id).await?;
     let Some(loan) = value else {
         let message = format!("the ledger holds no loan {id} at height {height}");
         return Err(ExitStatus::NotFound.create_error(message));
     };
     let mut report = Report::new(format_loan(&loan), json!({ "loan": loan }));
     report.add_field("As of block", height, "height", height);
-    report.add_claimant(gateway);
     Ok(report)
 }
 
 async fn list_loans(client: &Client, account: PublicKey) -> Result<Report> {
     let mut loans: Vec<Loan> = Vec::new();
-    let gateway = loop {
-        let page = client.list_loans(account, loans.last().map(|loan| loan.id)).await?;
-        loans.extend(&page.items);
-        if page.items.len() < PAGE_LENGTH {
-            break page.gateway;
+    loop {
+        let page = client.list_loans(account, loans.last().map(|loan| loan.id)).await?.items;
+        loans.extend(&page);
+        if page.len() < PAGE_LENGTH {
+            break;
         }
-    };
+    }
     let format_row = |[id, role, status, principal, rate, interest, owed]: [&str; 7]| {
         format!(
             "{id:<70}  {role:<8}  {status:<9}  {principal:>20}  {rate:>8}  {interest:>16}  {owed:>20}\n"
@@ -130,9 +129,7 @@ async fn list_loans(client: &Client, account: PublicKey) -> Result<Report> {
             &format_amount(loan.get_owed_cents()),
         ]);
     }
-    let mut report = Report::new(text, json!({ "loans": loans }));
-    report.add_claimant(gateway);
-    Ok(report)
+    Ok(Report::new(text, json!({ "loans": loans })))
 }
 
 async fn repay_loan(

@@ -15,8 +15,6 @@ mod chain_recover;
 mod checkpoint;
 mod clock;
 mod demo;
-mod follower_init;
-mod gateway;
 mod genesis;
 mod key;
 mod loan;
@@ -93,9 +91,6 @@ pub enum Command {
     /// Run archive nodes, and verify archives
     #[command(subcommand)]
     Archive(archive::Command),
-    /// Run gateways, which serve clients in place of the validators
-    #[command(subcommand)]
-    Gateway(gateway::Command),
     /// Verify a certificate offline, with only the genesis file
     Verify(verify::Arguments),
 }
@@ -121,7 +116,6 @@ impl Command {
             Self::Validator(command) => block_on(command.run(output)),
             Self::Chain(command) => command.run(),
             Self::Archive(command) => command.run(output),
-            Self::Gateway(command) => command.run(output),
             Self::Verify(arguments) => arguments.run(),
         }
     }

@@ -72,6 +72,5 @@ async fn show_supply(connection: &ConnectionArguments) -> Result<Report> {
         report.add_field(label, format_amount(cents), name, cents);
     }
     report.add_field("As of block", state.height, "height", state.height);
-    report.add_claimant(state.gateway);
     Ok(report)
 }

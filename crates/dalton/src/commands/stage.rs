@@ -1,4 +1,4 @@
-//! The `stage` command of `node`, `archive` and `gateway`.
+//! `node stage` and `archive stage`.
 
 use std::io::Seek;
 use std::path::{Path, PathBuf};
@@ -29,7 +29,7 @@ pub struct StageArguments {
 }
 
 impl StageArguments {
-    /// `command` is `node`, `archive` or `gateway`.
+    /// `command` is `node` or `archive`.
     pub fn stage_release(&self, command: &str, store: &ReleaseStore) -> Result<Report> {
         let Some(binary) = &self.binary else {
             let removed = store.remove_staged()?;

@@ -78,9 +78,6 @@ struct Settings {
     /// The number of archive nodes, each with its own store; pruning needs 2 [default: 0]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(0..=dalton_types::MAX_ARCHIVE_COUNT as i64))]
     archives: Option<u8>,
-    /// The number of gateways, which gateway-endpoints.json lists [default: 0]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(0..=dalton_types::MAX_CHANGES_PER_UPDATE as i64))]
-    gateways: Option<u8>,
 }
 
 impl Command {
@@ -121,18 +118,17 @@ impl StartArguments {
         testnet.start_all(&create_launcher()?)?;
         testnet.wait_until_committing(self.timeout).await?;
         let layout = testnet.get_layout();
-        if layout.get_archive_count() + layout.iter_gateways().len() > 0 {
+        if layout.get_archive_count() > 0 {
             let client = Client::new(
                 layout.get_context().clone(),
                 ClientConfig::new(layout.get_endpoints()),
             )?;
             let operator = files::load_private_key(&get_key_file(layout, ACCOUNTS[0].0))?;
             layout.register_archives(&client, &operator).await?;
-            layout.register_gateways(&client, &operator).await?;
-            let program = create_launcher()?.program;
-            testnet.start_archives(&Launcher::new(&program, ["archive", "start", "--config"]))?;
-            testnet.start_gateways(&Launcher::new(&program, ["gateway", "start", "--config"]))?;
-            testnet.wait_for_gateways(self.timeout).await?;
+            testnet.start_archives(&Launcher::new(
+                create_launcher()?.program,
+                ["archive", "start", "--config"],
+            ))?;
         }
         let mut report = describe_status(testnet.get_layout()).await?;
         report.text += &list_next_commands(testnet.get_layout());
@@ -178,9 +174,6 @@ impl Settings {
         for _ in 0..self.archives.unwrap_or(0) {
             layout.add_archive(|config, _| config.window_ms = ARCHIVE_WINDOW_MS)?;
         }
-        for _ in 0..self.gateways.unwrap_or(0) {
-            layout.add_gateway(|_| {})?;
-        }
         let path = directory.join(Self::FILE_NAME);
         std::fs::write(&path, serde_json::to_vec(self)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -195,7 +188,6 @@ impl Settings {
         ensure!(
             self.validators.is_none_or(|count| count == saved_count)
                 && self.archives.is_none_or(|count| count == saved.archives.unwrap_or(0))
-                && self.gateways.is_none_or(|count| count == saved.gateways.unwrap_or(0))
                 && (self.topology.is_none() || self.topology == saved.topology)
                 && (self.clock_offset_ms.is_empty()
                     || self.clock_offset_ms == saved.clock_offset_ms)
@@ -235,7 +227,12 @@ async fn describe_status(layout: &Layout) -> Result<Report> {
         let index = endpoint.validator;
         let (region, pid) = (layout.get_region_name(index), layout.find_detached_pid(index)?);
         let http_url = layout.find_http_url(index);
-        let state = describe_state(*status, pid);
+        let state = match (status, pid) {
+            (Some(status), _) if status.is_available => "available",
+            (Some(_), _) => "unavailable",
+            (None, Some(_)) => "unresponsive",
+            (None, None) => "stopped",
+        };
         text += &format_row([
             &index.to_string(),
             region,
@@ -277,34 +274,6 @@ async fn describe_status(layout: &Layout) -> Result<Report> {
             json!({ "index": archive, "state": state, "pid": pid, "client_address": address }),
         );
     }
-    let mut gateways = Vec::new();
-    for index in layout.iter_gateways() {
-        let (pid, status) =
-            (layout.find_gateway_pid(index)?, layout.query_gateway_status(index).await);
-        let (address, http_url) = (
-            layout.get_gateway_endpoint(index).address,
-            layout.get_gateway_http_endpoint(index).address,
-        );
-        let state = describe_state(status, pid);
-        text += &format_row([
-            &format!("gateway {index}"),
-            "-",
-            state,
-            &format_optional(pid),
-            &format_optional(status.map(|status| status.committed_height)),
-            "-",
-            &address,
-            &http_url,
-        ]);
-        gateways.push(json!({
-            "index": index,
-            "state": state,
-            "pid": pid,
-            "client_address": address,
-            "http_url": http_url,
-            "status": status,
-        }));
-    }
     let validator_set = &layout.get_context().validators;
     let available = layout.iter_validators().zip(&statuses).filter_map(|(index, status)| {
         status.is_some_and(|status| status.is_available).then_some(index)
@@ -321,20 +290,10 @@ async fn describe_status(layout: &Layout) -> Result<Report> {
         "has_quorum": has_quorum,
         "validators": validators,
         "archives": archives,
-        "gateways": gateways,
         "accounts": list_accounts(layout),
     });
     let status = if has_quorum { ExitStatus::Success } else { ExitStatus::Failure };
     Ok(Report { text, json, status })
-}
-
-fn describe_state(status: Option<dalton_types::ValidatorStatus>, pid: Option<u32>) -> &'static str {
-    match (status, pid) {
-        (Some(status), _) if status.is_available => "available",
-        (Some(_), _) => "unavailable",
-        (None, Some(_)) => "unresponsive",
-        (None, None) => "stopped",
-    }
 }
 
 fn format_optional(value: Option<impl ToString>) -> String {

@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::load_signer;
-use dalton_client::protocol::{
-    ARCHIVE_INDEX, Audience, MAX_TOKEN_LIFETIME_MS, ReadToken, describe_node,
-};
-use dalton_types::{AccountSigner, GatewayIndex, PublicKey, Signer, ValidatorIndex};
+use dalton_client::protocol::{ARCHIVE_INDEX, Audience, MAX_TOKEN_LIFETIME_MS, ReadToken};
+use dalton_types::{AccountSigner, PublicKey, Signer, ValidatorIndex};
 use serde_json::json;
 
-use crate::connection::{ConnectionArguments, parse_gateway_index};
+use crate::connection::ConnectionArguments;
 use crate::input::parse_public_key;
 use crate::input::time::parse_timeout;
 use crate::output::Report;
@@ -19,7 +17,7 @@ use crate::output::Report;
 const MAX_LIFETIME: Duration = Duration::from_millis(MAX_TOKEN_LIFETIME_MS / 2);
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("node").required(true).args(["validator", "gateway", "archive_key"]))]
+#[command(group = clap::ArgGroup::new("node").required(true).args(["validator", "archive_key"]))]
 pub struct Arguments {
     /// The reader's key file
     #[arg(long, value_name = "FILE", env = "DALTON_KEY")]
@@ -30,9 +28,6 @@ pub struct Arguments {
     /// The validator that is to accept the token
     #[arg(long, value_name = "INDEX")]
     validator: Option<u16>,
-    /// The gateway that is to accept the token
-    #[arg(long, value_name = "INDEX", value_parser = parse_gateway_index)]
-    gateway: Option<GatewayIndex>,
     /// The archive node that is to accept the token, by its key in `archive status`
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
     archive_key: Option<PublicKey>,
@@ -52,11 +47,9 @@ impl Arguments {
         );
         let (key, client) = (load_signer(&self.key, None)?, self.connection.create_client()?);
         let context = client.get_current_configurations().await?.get_latest().clone();
-        let index =
-            self.validator.map(ValidatorIndex).or(self.gateway.map(GatewayIndex::to_node_index));
-        let index = index.unwrap_or(ARCHIVE_INDEX);
-        let node_key = (self.archive_key.or(context.find_node_key(index)))
-            .with_context(|| format!("{} is not in the configuration", describe_node(index)))?;
+        let index = self.validator.map_or(ARCHIVE_INDEX, ValidatorIndex);
+        let node_key = (self.archive_key.or(context.validators.get_public_key(index)))
+            .with_context(|| format!("validator {index} is not in the validator set"))?;
         let expiry_ms = client.get_cluster_time().await?.add_ms(self.lifetime.as_millis() as u64);
         let account = self.account.unwrap_or(key.get_public_key());
         let audience = Audience::HttpPort { index, node_key, expiry_ms };

@@ -15,7 +15,7 @@ use dalton_types::{
 use serde_json::json;
 
 use super::update_check::check_update;
-use crate::connection::{ConnectionArguments, load_newest_checkpoint, parse_gateway_index};
+use crate::connection::{ConnectionArguments, load_newest_checkpoint};
 use crate::format::{
     format_capacity, format_changes, format_path, format_recovery_leaders, format_sealing,
 };
@@ -112,12 +112,6 @@ pub struct ChangeArguments {
     /// Remove an archive node, whose confirmations then no longer count
     #[arg(long, value_name = "KEY")]
     remove_archive: Vec<String>,
-    /// Register a gateway under an index from 0 to 63, or replace its key
-    #[arg(long, num_args = 2, value_names = ["INDEX", "KEY"])]
-    set_gateway: Vec<String>,
-    /// Remove a gateway, which then gets no further block
-    #[arg(long, value_name = "INDEX", value_parser = parse_gateway_index)]
-    remove_gateway: Vec<dalton_types::GatewayIndex>,
     /// Switch every node to this release, which validators have staged with `node stage`
     #[arg(long, value_name = "VERSION")]
     release: Option<Release>,
@@ -259,13 +253,6 @@ impl ChangeArguments {
         for [key, address] in self.set_archive.as_chunks().0 {
             changes
                 .push(SetArchive { public_key: parse_usable_key(key)?, address: address.clone() });
-        }
-        changes.extend(self.remove_gateway.iter().map(|&index| RemoveGateway { index }));
-        for [index, key] in self.set_gateway.as_chunks().0 {
-            changes.push(SetGateway {
-                index: parse_gateway_index(index)?,
-                public_key: parse_usable_key(key)?,
-            });
         }
         changes.extend(self.release.map(|release| ScheduleRelease { release }));
         Ok(changes)
@@ -453,9 +440,6 @@ fn format_configuration(
         format_field("Capacity", format_capacity(parameters.get_capacity())),
         format_field("Recovery", format_recovery_leaders(&parameters.recovery_leaders)),
         format_field("Controls", crate::format::format_controls(parameters.operator_controls)),
-        String::from_iter(parameters.gateways.iter().map(|gateway| {
-            format_field(&format!("Gateway {}", gateway.index), gateway.public_key)
-        })),
         format_field("Quorum", format!("stake {}", format_quorum(context))),
         format_field("Sealing", format_sealing(&context.validators)),
     ]

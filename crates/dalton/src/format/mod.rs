@@ -319,11 +319,6 @@ pub fn format_changes(changes: &[ConfigurationChange]) -> String {
         SetArchive { public_key, address } => format!(
             "trust archive {public_key} at {address:?} to keep the blocks that validators prune"
         ),
-        SetGateway { index, public_key } => format!(
-            "register gateway {index} with key {}, which can read everything",
-            public_key.to_address()
-        ),
-        RemoveGateway { index } => format!("remove gateway {index}"),
         RemoveArchive { public_key } => format!("remove archive {public_key}"),
     };
     changes.iter().map(|change| format_field("Change", format_change(change))).collect()

@@ -92,7 +92,7 @@ fn wait_for_archive(workspace: &Workspace, height: u64) {
 #[test]
 fn the_runbook_recovers_from_the_loss_of_three_of_seven_disks_under_load() {
     let workspace = Workspace::new();
-    workspace.run_json(0, "testnet start --validators 7 --archives 1 --gateways 1");
+    workspace.run_json(0, "testnet start --validators 7 --archives 1");
     let layout = Layout::open(&workspace.get_path("testnet")).unwrap();
     let (context, endpoints) = (layout.get_context().clone(), layout.get_endpoints());
     let (validators, store) =
@@ -235,11 +235,6 @@ fn the_runbook_recovers_from_the_loss_of_three_of_seven_disks_under_load() {
     for validator in clocks["validators"].as_array().unwrap() {
         assert_eq!(validator["standing"]["penalty_count"], 0);
     }
-    workspace.run_json(
-        0,
-        "transfer --key testnet/alice.key --to testnet/bob.key --amount 1 \
-         --endpoints testnet/gateway-endpoints.json",
-    );
 }
 
 #[test]

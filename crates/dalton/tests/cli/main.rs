@@ -14,7 +14,6 @@ mod control_races;
 mod demo;
 mod descriptors;
 mod files;
-mod gateway;
 mod node;
 mod onboarding;
 mod prepared;

@@ -156,7 +156,7 @@ impl Machine {
                 world.started_at,
             ),
             disk: Disk::default(),
-            workers: Workers::new(&world.plan.scenario.validators),
+            workers: Workers::default(),
             extra_sync_ns: 0,
             armed_kill: None,
             triggered_kill: None,
@@ -236,8 +236,7 @@ impl Machine {
             Input::Fault(fault) => self.apply_fault(now, fault, world),
             Input::StepClock { step_ns } => self.hardware.clock.step_source(step_ns),
             Input::Packet(packet) => {
-                let arrival = self.interface.schedule_inbound(now, packet.bytes.len(), world);
-                match arrival.map(|at| self.hardware.workers.schedule_packet(now, at)) {
+                match self.interface.schedule_inbound(now, packet.bytes.len(), world) {
                     Some(at) if at == now => self.receive_packet(now, packet, world, scheduled),
                     Some(at) => scheduled.push((at, self.index, Input::ReceivedPacket(packet))),
                     None => {}

@@ -260,7 +260,6 @@ impl Process {
         hardware: &mut Hardware,
         world: &World,
     ) -> ReplyContent {
-        hardware.workers.charge_submission(now);
         let id = transaction.get_id();
         if let Some((height, index)) =
             self.state_machine.get_validator().get_ledger().find_position(&id)
@@ -366,11 +365,8 @@ impl Process {
             }
             Action::Execute(job) => {
                 let max_ms = world.plan.scenario.validators.max_execution_ms;
-                let mut at = hardware.workers.schedule_execution(now, job.transaction_count);
                 if max_ms > 0.0 {
-                    at = at.add_ms(rng.random_range(0.0..max_ms));
-                }
-                if at > now {
+                    let at = now.add_ms(rng.random_range(0.0..max_ms));
                     let input = LocalInput::ExecutionJob(job);
                     return scheduled.push(self.create_local_input(at, hardware, input));
                 }

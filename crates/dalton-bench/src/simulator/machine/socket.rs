@@ -98,7 +98,6 @@ impl Machine {
             }
         };
         socket.endpoint.drain_packets(time, |recipient, bytes| {
-            self.hardware.workers.charge_sent_packet(now);
             let arrival = self.interface.schedule_outbound(now, recipient, bytes.len(), world);
             let packet = Packet { sender, kind: PacketKind::Udp, bytes };
             scheduled.extend(arrival.map(|at| (at, recipient, Input::Packet(packet))));

@@ -156,15 +156,12 @@ impl Debts {
         self.active_ids.contains_key(&(loan.terms.maturity_ms, loan.id))
     }
 
-    /// All `loans` have the same parties and maturity.
-    pub fn add_active_loans(&mut self, loans: &[AccruedLoan]) {
-        let Some(first) = loans.first() else { return };
-        let ((lender, borrower), maturity_ms) = (get_party_indexes(first), first.terms.maturity_ms);
-        self.active_ids.extend(loans.iter().map(|loan| ((maturity_ms, loan.id), ())));
+    pub fn add_active_loan(&mut self, loan: &AccruedLoan) {
+        let ((lender, borrower), maturity_ms) = (loan.get_parties(), loan.terms.maturity_ms);
+        self.active_ids.insert((maturity_ms, loan.id), ());
         self.first_maturity_ms = self.active_ids.get_min().map(|(key, _)| key.0);
-        self.receivable_counts.add_amount(lender, maturity_ms, loans.len() as i128);
-        let amounts = loans.iter().map(|loan| i128::from(loan.get_maturity_cents()));
-        self.add_payable(borrower, maturity_ms, amounts.sum());
+        self.receivable_counts.add_amount(lender.index, maturity_ms, 1);
+        self.add_payable(borrower.index, maturity_ms, loan.get_maturity_cents().into());
     }
 
     /// Records a repayment by transaction. It ignores a loan that is not in the index of active loans.

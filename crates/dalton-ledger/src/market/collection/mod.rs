@@ -200,13 +200,17 @@ impl Market {
         total_cents.try_into().unwrap_or(u64::MAX)
     }
 
-    /// Indexes the new loans of one bidder for collection under their auction's rules.
-    pub(super) fn register_loans(&mut self, auction_id: AuctionId, loans: &[AccruedLoan]) {
-        if self.auctions[&auction_id].has_rules_version_2 {
-            self.collection.auction_ids.insert(auction_id, ());
-            self.collection.debts.add_active_loans(loans);
-        } else {
-            loans.iter().for_each(|loan| self.version_1_loans.add_loan(loan));
+    /// Indexes `loan_count` new loans, from `first` on, for collection under their auction's rules.
+    pub(super) fn register_loans(&mut self, first: LoanId, loan_count: u32) {
+        let has_rules_version_2 = self.auctions[&first.auction_id].has_rules_version_2;
+        self.collection.auction_ids.extend(has_rules_version_2.then_some((first.auction_id, ())));
+        for index in first.index..first.index + loan_count {
+            let loan = self.loans.find_loan(LoanId { index, ..first }, Timestamp(0));
+            let loan = loan.expect("the caller added the loan");
+            match has_rules_version_2 {
+                true => self.collection.debts.add_active_loan(&loan),
+                false => self.version_1_loans.add_loan(&loan),
+            }
         }
     }
 }

@@ -37,7 +37,7 @@ impl Version1Loans {
     /// Ignores a loan that is not active.
     pub fn add_loan(&mut self, loan: &AccruedLoan) {
         if loan.record.status == LoanStatus::Active {
-            self.debts.add_active_loans(std::slice::from_ref(loan));
+            self.debts.add_active_loan(loan);
             self.party_keys.extend(list_party_keys(loan).map(|key| (key, ())));
         }
     }

@@ -260,9 +260,7 @@ impl MarketExecution<'_> {
             let correction = timeline.limits.find_correction(id, queue[index].auctioneer.index);
             if !correction.is_some_and(|correction| correction.is_in_arrears) {
                 timeline.limits.waiting_keys.remove(&key);
-            } else if released_count < self.get_bidder_budget()
-                && !self.market.void_reasons.contains_key(&id)
-            {
+            } else if released_count < self.get_bidder_budget() {
                 released_count +=
                     self.void_queued_auction(index, VoidReason::AuctioneerInArrears, balances);
             }

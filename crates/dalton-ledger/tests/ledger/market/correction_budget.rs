@@ -9,7 +9,7 @@ use super::funds::queue_excessive_bid;
 use super::harness::*;
 use crate::fixture::*;
 
-const BIDDER_COUNT: usize = 1000;
+const BIDDER_COUNT: usize = 800;
 /// Each scan of this many queued auctions costs 2 steps.
 const WAITING_AUCTION_COUNT: usize = 130;
 
@@ -55,7 +55,7 @@ fn count_max_events_per_block(harness: &Harness, is_counted: fn(&LedgerEvent) ->
 fn corrections_use_the_budgets_and_a_borrowing_auctioneer_needs_one_per_block() {
     let mut max_payment_count = 0;
     for (direction, expected_bidder_count) in [
-        (Direction::HighestRateFirst, SETTLED_BIDDERS_PER_BLOCK.div_ceil(1 + 2 * 4)),
+        (Direction::HighestRateFirst, SETTLED_BIDDERS_PER_BLOCK.div_ceil(1 + 2)),
         (Direction::LowestRateFirst, BIDDER_COUNT),
     ] {
         let harness = run_auction(direction);

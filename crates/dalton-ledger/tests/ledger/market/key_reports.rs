@@ -66,7 +66,7 @@ fn only_equal_reports_of_more_than_f_stake_open_a_segment() {
     (2..4).for_each(|validator| harness.queue_key_reports(validator));
     assert_eq!(harness.commit_after(INTERVAL_MS), [Applied, rejected]);
     assert!(harness.fixture.ledger.list_opening_jobs().is_empty());
-    assert!(harness.get_auction(auction_id).is_finished());
+    assert!(is_finished_in_next_block(&mut harness, auction_id));
     let mut expected = vec![(EventStatus::Valid, 1000); BIDDER_COUNT - 1];
     expected.push((EventStatus::MalformedPayload, 0));
     assert_eq!(harness.list_outcomes(auction_id), expected);

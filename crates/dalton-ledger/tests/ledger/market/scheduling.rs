@@ -1,9 +1,6 @@
 //! An auction waits only for those that can change its outcome.
 
-use dalton_ledger::{
-    CLOSED_BIDDERS_PER_BLOCK, OPENED_BIDS_PER_BLOCK, SETTLED_BIDDERS_PER_BLOCK,
-    SETTLED_BIDS_PER_BLOCK,
-};
+use dalton_ledger::SETTLED_BIDDERS_PER_BLOCK;
 use dalton_types::EventStatus::*;
 use dalton_types::*;
 
@@ -33,8 +30,6 @@ fn count_settlement_blocks(bidder_count: usize, balance_cents: u64, is_same_auct
     }
     harness.close_auction(earlier_id);
     harness.close_auction(id);
-    // Opening waits until every bidder of a deferred book is visited.
-    (0..bidder_count / CLOSED_BIDDERS_PER_BLOCK).for_each(|_| drop(harness.commit_after(1)));
     harness.queue_opening_key(earlier_id);
     let key_height = harness.fixture.ledger.get_height().0 + 1;
     assert_eq!(harness.settle_auction(id).total_awarded_cents, 1000);
@@ -43,15 +38,13 @@ fn count_settlement_blocks(bidder_count: usize, balance_cents: u64, is_same_auct
 
 #[test]
 fn another_auctioneers_book_does_not_delay_a_settlement() {
-    assert_eq!(count_settlement_blocks(2 * SETTLED_BIDDERS_PER_BLOCK, 0, false), 0);
-    assert_eq!(count_settlement_blocks(2000, 1, false), 0);
+    assert_eq!(count_settlement_blocks(8000, 0, false), 1);
+    assert_eq!(count_settlement_blocks(2000, 1, false), 1);
 }
 
 #[test]
 fn unfunded_bidders_use_none_of_the_opening_budget() {
-    let bidder_count = OPENED_BIDS_PER_BLOCK as usize + 1;
-    let expected_count = (bidder_count / SETTLED_BIDDERS_PER_BLOCK) as u64;
-    assert_eq!(count_settlement_blocks(bidder_count, 0, true), expected_count);
+    assert_eq!(count_settlement_blocks(4 * SETTLED_BIDDERS_PER_BLOCK - 1, 0, true), 4);
 }
 
 #[test]
@@ -106,29 +99,4 @@ fn awards_do_not_depend_on_the_order_of_opening() {
         assert_eq!(outcomes, [awarded, refused, awarded, refused, awarded]);
         check_replay(&harness, 2, true, 1);
     }
-}
-
-/// The last bidder's limits are read one block after those of the first, which has spent its balance.
-#[test]
-fn clearing_reads_the_limits_of_a_large_book_over_several_blocks() {
-    let mut harness = Harness::with_snapshot_interval(1024);
-    let id = harness.create_auction(harness.create_terms());
-    let bidders = harness.register_accounts(SETTLED_BIDS_PER_BLOCK, Roles::default());
-    let last_bidder = harness.register_accounts(1, Roles::default()).start;
-    bidders.clone().for_each(|bidder| harness.queue_operation(bidder, create_bid(id, 0, 0)));
-    harness.queue_operation(2, create_transfer(last_bidder, 400_000));
-    harness.queue_bid(id, 1, 0, 500_000, 100);
-    (0..2).for_each(|bid_id| harness.queue_bid(id, last_bidder, bid_id, 300_000, 50));
-    harness.close_auction(id);
-    (0..bidders.len() / CLOSED_BIDDERS_PER_BLOCK).for_each(|_| drop(harness.commit_after(1)));
-    harness.queue_opening_key(id);
-    harness.queue_operation(1, create_transfer(last_bidder, 400_000));
-    assert_eq!(harness.commit_after(1), [TransactionResult::Applied; 2]);
-    assert_eq!(harness.list_settlements(id).len(), 0);
-    harness.commit_after(1);
-    assert_eq!(harness.list_settlements(id).len(), SETTLED_BIDDERS_PER_BLOCK);
-    harness.settle_auction(id);
-    let outcomes = harness.list_outcomes(id);
-    assert_eq!(outcomes[0], (Valid, 300_000));
-    assert_eq!(outcomes[1 + bidders.len()..], [(Valid, 300_000), (InsufficientFunds, 0)]);
 }

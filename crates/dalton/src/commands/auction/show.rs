@@ -39,27 +39,26 @@ impl Arguments {
         let (id, client) = (self.auction, self.connection.create_current_client().await?);
         self.reader.authenticate_client(&client, self.bidder.as_ref())?;
         let needs_result = self.wait || self.certificate.is_some();
-        let (StateAtHeight { height, value, gateway }, bids) = match &self.bidder {
+        let (StateAtHeight { height, value }, bids) = match &self.bidder {
             Some(bidder) => client.get_auction_with_bids(id, bidder.id).await?,
             None => (client.get_sealed_auction(id).await?, Vec::new()),
         };
         if let Some(auction) = value.filter(|auction| !auction.is_finished() && !needs_result) {
-            let mut report =
-                describe_unfinished_auction(&client, &auction, self.bidder.and(Some(bids)), height)
-                    .await?;
-            report.add_claimant(gateway);
-            return Ok(report);
+            return describe_unfinished_auction(
+                &client,
+                &auction,
+                self.bidder.and(Some(bids)),
+                height,
+            )
+            .await;
         }
         if value.is_none()
-            && let StateAtHeight { height, value: Some(summary), gateway } =
-                client.get_auction(id).await?
+            && let StateAtHeight { height, value: Some(summary) } = client.get_auction(id).await?
         {
             if needs_result || self.bidder.is_some() {
                 bail!("auction {id} is a bare cutoff, which has no result");
             }
-            let mut report = describe_bare_cutoff(&summary, height);
-            report.add_claimant(gateway);
-            return Ok(report);
+            return Ok(describe_bare_cutoff(&summary, height));
         }
         let certificate = self.fetch_certificate(&client).await?;
         let mut report = describe_event_certificate(client.get_context(), &certificate);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use dalton_client::protocol::{Audience, ReadToken};
 use dalton_client::{Client, ClientConfig, Endpoint, NodeConnection, files};
-use dalton_node::{ArchiveConfig, GatewayConfig, NodeConfig};
+use dalton_node::{ArchiveConfig, NodeConfig};
 use dalton_testnet::{Launcher, Testnet};
 use dalton_types::{
     AuctionId, ChainContext, Height, LoanId, PublicKey, Signer, Timestamp, Transaction,
@@ -25,8 +25,8 @@ pub struct Fixture {
     pub testnet: Testnet,
     pub workspace: Workspace,
     pub runtime: Runtime,
-    /// A validator, an archive and a gateway.
-    pub nodes: [Node; 3],
+    /// A validator and an archive.
+    pub nodes: [Node; 2],
     /// That of `operator`, with bids of `alice` and `bob`, and that of `rival`, with one of `bob`.
     pub auction_ids: [AuctionId; 2],
     pub loan_id: LoanId,
@@ -91,11 +91,7 @@ impl Fixture {
         assert_eq!(payment["payments"][0]["paid_cents"], 500);
         heights.extend([award, payment].map(|report| Height(report["height"].as_u64().unwrap())));
 
-        let nodes = [
-            describe_validator(&testnet),
-            start_archive(&workspace, &mut testnet),
-            start_private_gateway(&workspace, &mut testnet),
-        ];
+        let nodes = [describe_validator(&testnet), start_archive(&workspace, &mut testnet)];
         wait_for_archive(&workspace, "stored_height", heights[heights.len() - 1]);
         Self { testnet, workspace, runtime, nodes, auction_ids, loan_id, transactions, heights }
     }
@@ -182,19 +178,6 @@ pub fn start_archive(workspace: &Workspace, testnet: &mut Testnet) -> Node {
     Node {
         endpoint: Endpoint::from_archive_address(config.client_listen_address.to_string()),
         key: key.get_public_key(),
-        http_address: config.http_listen_address.unwrap(),
-        operator_address: config.operator_listen_address.unwrap(),
-    }
-}
-
-pub fn start_private_gateway(workspace: &Workspace, testnet: &mut Testnet) -> Node {
-    let index = crate::gateway::add_gateway(workspace, testnet, |config| config.read_access = None);
-    let layout = testnet.get_layout();
-    let config =
-        GatewayConfig::load(&layout.get_gateway_directory(index).join("config.toml")).unwrap();
-    Node {
-        endpoint: layout.get_gateway_endpoint(index),
-        key: files::load_private_key(&config.key_file).unwrap().get_public_key(),
         http_address: config.http_listen_address.unwrap(),
         operator_address: config.operator_listen_address.unwrap(),
     }

@@ -1,18 +1,16 @@
-//! Private reads, on validator, archive and gateway processes with the default `read_access`.
+//! Private reads, on validator and archive processes with the default `read_access`.
 
 mod archive_urls;
 pub mod fixture;
 mod revocation;
 mod walk;
 
-use std::io::Write;
-
 use dalton_client::protocol::{Audience, Query, ReadToken, Reply, Request};
 use dalton_client::{Client, ClientConfig, Endpoint, NodeConnection, TransactionState};
 use dalton_types::{PublicKey, Timestamp};
 
 use self::fixture::{Fixture, send_http_request};
-use crate::support::{get_text, read_lines_until, wait_until};
+use crate::support::get_text;
 
 #[test]
 fn no_interface_shows_an_account_to_another_reader() {
@@ -21,7 +19,6 @@ fn no_interface_shows_an_account_to_another_reader() {
     archive_urls::check_commands(&fixture);
     check_commands(&fixture);
     check_http_tokens(&fixture);
-    check_tokens_on_one_connection(&fixture);
     walk::walk_http_routes(&fixture);
     walk::walk_operator_ports(&fixture);
     fixture.runtime.block_on(async {
@@ -35,10 +32,7 @@ fn check_commands(fixture: &Fixture) {
     let Fixture { workspace, auction_ids: [id, other_id], .. } = fixture;
     let (alice, bid_id) = (fixture.get_account("alice"), fixture.transactions[0].get_id());
     let archive = format!("--archive {}", fixture.nodes[1].endpoint.address);
-    let gateway = format!("--endpoint gateway-0={}", fixture.nodes[2].endpoint.address);
     for (command, readers) in [
-        (format!("account get {alice} {gateway}"), "alice auditor"),
-        (format!("auction show {id} --bidder {alice} {gateway}"), "alice operator auditor"),
         (format!("account get {alice}"), "alice auditor"),
         (format!("account statement {alice} --from 2000-01-01T00:00Z"), "alice auditor"),
         (format!("loan show --account {alice}"), "alice auditor"),
@@ -71,15 +65,11 @@ fn check_http_tokens(fixture: &Fixture) {
         let (_, body) = send_http_request(fixture.nodes[node].http_address, &path, Some(token));
         assert!(body.contains(expected), "{body}");
     };
-    let options = [
-        "--validator 0",
-        &format!("--archive-key {}", fixture.nodes[1].key),
-        "--gateway 0",
-        "--validator 1",
-    ];
+    let options =
+        ["--validator 0", &format!("--archive-key {}", fixture.nodes[1].key), "--validator 1"];
     for (audience, option) in options.into_iter().enumerate() {
         let report = fixture.workspace.run_json(0, &format!("token --key alice.key {option}"));
-        for node in 0..fixture.nodes.len() {
+        for node in 0..2 {
             let expected = if node == audience { "committed" } else { "for another node" };
             assert_answer(node, &get_text(&report["token"]), expected);
         }
@@ -91,28 +81,6 @@ fn check_http_tokens(fixture: &Fixture) {
     let [alice, bob] = ["alice", "bob"].map(|name| fixture.get_account(name).to_string());
     assert_answer(0, &sign_token("bob", None).replace(&bob, &alice), "signature is invalid");
     assert_answer(0, "no token", "malformed");
-}
-
-/// A connection remembers its last valid token.
-fn check_tokens_on_one_connection(fixture: &Fixture) {
-    let node = &fixture.nodes[2];
-    let socket = std::net::TcpStream::connect(node.http_address).unwrap();
-    let is_accepted = |token: &str| {
-        let request =
-            format!("GET /v1/status HTTP/1.1\r\nHost: node\r\nDalton-Token: {token}\r\n\r\n");
-        (&socket).write_all(request.as_bytes()).unwrap();
-        read_lines_until(&socket, "HTTP/1.1 ").pop().unwrap().contains("HTTP/1.1 200")
-    };
-    let [alice, bob] = ["alice", "bob"].map(|name| fixture.get_account(name).to_string());
-    let token = fixture.sign_http_token("bob", node, None);
-    assert!(is_accepted(&token) && is_accepted(&token));
-    assert!(!is_accepted(&token.replace(&bob, &alice)));
-    let token = fixture.sign_http_token(
-        "bob",
-        node,
-        Some(dalton_client::read_system_time_ms().add_ms(1000)),
-    );
-    wait_until("the token has expired", || !is_accepted(&token));
 }
 
 async fn check_connections(fixture: &Fixture) {
@@ -128,11 +96,8 @@ async fn check_connections(fixture: &Fixture) {
         let error = connection.read_reply().await.unwrap_err();
         assert!(error.to_string().contains("another node or connection"), "{error}");
     }
-    let [validator, archive, gateway] = fixture.nodes.each_ref().map(|node| node.endpoint.clone());
+    let [validator, archive] = fixture.nodes.each_ref().map(|node| node.endpoint.clone());
     let command = format!("clock status --validator {} --plaintext", validator.validator);
-    fixture.workspace.assert_error(1, &command, "requires TLS");
-    let command =
-        format!("block get --endpoint gateway-0={} --plaintext --timeout 3s", gateway.address);
     fixture.workspace.assert_error(1, &command, "requires TLS");
     let other_key = Some(PublicKey([1; 32]));
     let result = NodeConnection::open(context.clone(), &archive, other_key, None, None).await;

@@ -160,7 +160,6 @@ fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         Query::ReplicationStatus,
         Query::Archives,
         Query::ArchiveStatus,
-        Query::WitnessedAuction(auction_id),
         Query::Configurations { after_number: 0 },
         Query::BlockAt { time_ms: start_ms },
         Query::Account { public_key: alice, height },

@@ -2,7 +2,6 @@
 
 mod faults;
 mod fixture;
-mod gateways;
 mod load;
 
 use std::fs;
@@ -41,7 +40,6 @@ fn a_switch_under_load_loses_nothing_and_leaves_no_validator_unconfirmed() {
     assert!(load.wait_for_commits(&fixture) > 0);
     for log in [0, 1, 2, 3].map(|index| fixture.read_log(index)) {
         assert!(log.contains("adopting the handover"), "{log}");
-        assert!(log.contains("inherited the ledger"), "{log}");
     }
 
     let (id, _) = auctions.iter().find(|(_, cutoff_ms)| *cutoff_ms > switch.time_ms.0).unwrap();

@@ -204,9 +204,7 @@ impl Run<'_> {
     fn commit_keys(&mut self, block_count: usize, key_probability: f64, generator: &mut Generator) {
         let harness = &mut self.scenario.harness;
         for _ in 0..block_count {
-            let mut auctions = harness.fixture.ledger.list_auctions_awaiting_key();
-            auctions.sort_by_key(|&(id, _)| (harness.get_auction(id).summary.cutoff_ms, id));
-            for (id, _) in auctions {
+            for (id, _) in harness.fixture.ledger.list_auctions_awaiting_key() {
                 if generator.random_bool(key_probability) {
                     harness.queue_opening_key(id);
                 }
