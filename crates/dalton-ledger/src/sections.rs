@@ -161,6 +161,20 @@ impl Version5Sections {
     }
 }
 
+/// The state that only rules version 5 has. The other encodings skip it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version6Sections {}
+
+impl Version6Sections {
+    pub fn from_head(_head: &Head) -> Self {
+        Self {}
+    }
+
+    pub fn move_into_head(self, head: &mut Head) {
+        head.rules_version = RulesVersion::V5;
+    }
+}
+
 /// The state of rules version 3 that is usually empty. A snapshot then omits it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct OptionalSections {

@@ -24,6 +24,7 @@ use dalton_types::{
 
 use crate::sections::{
     OptionalSections, Sections, Version3Sections, Version4Sections, Version5Sections,
+    Version6Sections,
 };
 use crate::state::{State, StateImage};
 
@@ -33,6 +34,7 @@ const VERSION_WITH_SECTIONS: u8 = 2;
 const VERSION_OF_RULES_2: u8 = 3;
 const VERSION_OF_RULES_3: u8 = 4;
 const VERSION_OF_RULES_4: u8 = 5;
+const VERSION_OF_RULES_5: u8 = 6;
 const OPTIONAL_SECTIONS_TAG: u8 = 1;
 
 #[derive(Debug, thiserror::Error)]
@@ -109,6 +111,7 @@ impl Content {
             RulesVersion::V2 => VERSION_OF_RULES_2,
             RulesVersion::V3 => VERSION_OF_RULES_3,
             RulesVersion::V4 => VERSION_OF_RULES_4,
+            RulesVersion::V5 => VERSION_OF_RULES_5,
         };
         (MAGIC, version, self.chain_id, earlier_ids, &self.state).serialize(&mut buffered)?;
         if version >= VERSION_WITH_SECTIONS {
@@ -122,6 +125,9 @@ impl Content {
         }
         if version >= VERSION_OF_RULES_4 {
             Version5Sections::from_head(head).serialize(&mut buffered)?;
+        }
+        if version >= VERSION_OF_RULES_5 {
+            Version6Sections::from_head(head).serialize(&mut buffered)?;
         }
         if let Some(sections) = OptionalSections::from_head(head) {
             (OPTIONAL_SECTIONS_TAG, sections).serialize(&mut buffered)?;
@@ -262,7 +268,7 @@ pub(crate) fn read_snapshot(
         return Err(SnapshotError::WrongMagic);
     }
     let version = u8::deserialize_reader(&mut hashing)?;
-    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_4).contains(&version) {
+    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_5).contains(&version) {
         return Err(SnapshotError::UnsupportedVersion(version));
     }
     let found = ChainId::deserialize_reader(&mut hashing)?;
@@ -285,6 +291,9 @@ pub(crate) fn read_snapshot(
         Version4Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
         if version >= VERSION_OF_RULES_4 {
             Version5Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
+        }
+        if version >= VERSION_OF_RULES_5 {
+            Version6Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
         }
         if hashing.fill_buf()?.first() == Some(&OPTIONAL_SECTIONS_TAG) {
             hashing.consume(1);

@@ -136,7 +136,8 @@ pub struct CheckedBatch {
 impl CheckedBatch {
     /// Voids the batch if a release of `rules_version` cannot decode it.
     fn restrict_to_rules(self, rules_version: RulesVersion) -> Self {
-        if rules_version == RulesVersion::CURRENT {
+        // Version 5 adds no encoding.
+        if rules_version >= RulesVersion::V4 {
             return self;
         }
         self.restrict_to_operations(|operation| {

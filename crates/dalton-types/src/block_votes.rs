@@ -30,11 +30,13 @@ pub enum RulesVersion {
     V2 = 2,
     /// Release 0.4.0.
     V3 = 3,
+    /// Release 0.5.0.
     V4 = 4,
+    V5 = 5,
 }
 
 impl RulesVersion {
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 }
 
 impl Default for RulesVersion {
@@ -167,7 +169,7 @@ impl BorshSerialize for BlockVotes {
         match rules_version {
             RulesVersion::V1 => BorshSerialize::serialize(quorum, writer),
             RulesVersion::V2 | RulesVersion::V3 => BorshSerialize::serialize(&tagged, writer),
-            RulesVersion::V4 => {
+            RulesVersion::V4 | RulesVersion::V5 => {
                 BorshSerialize::serialize(&(tagged, skip_certificate, pins), writer)
             }
         }

@@ -89,7 +89,9 @@ impl MarketExecution<'_> {
     pub(super) fn get_bidder_budget(&self) -> usize {
         match self.rules_version {
             RulesVersion::V1 => VERSION_1_BIDDERS_PER_BLOCK,
-            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 => SETTLED_BIDDERS_PER_BLOCK,
+            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
+                SETTLED_BIDDERS_PER_BLOCK
+            }
         }
     }
 
