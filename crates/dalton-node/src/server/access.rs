@@ -87,8 +87,11 @@ pub async fn answer_permitted_query(
     connection: &Connection,
     query: Query,
 ) -> Result<Reply, QueryError> {
+    check_access(service, connection, query.get_requirement()).await?;
+    let result = service.answer_query(connection, query).await;
+    // The client controls how long its query waits, so only a check after the read covers its data.
     let mut view = check_access(service, connection, query.get_requirement()).await?;
-    let mut reply = service.answer_query(connection, query).await?;
+    let mut reply = result?;
     for auction_id in reply.list_books() {
         match add_own_auction(service, connection, &mut view, auction_id).await {
             Err(QueryError::NotRetained) => {}
