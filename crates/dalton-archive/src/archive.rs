@@ -314,6 +314,13 @@ impl Archive {
         self.advance_extent(create_extent(first_window, number, table));
     }
 
+    /// Records the index that has replaced that of the last window. Its `next_window` can be lower.
+    pub(crate) fn replace_last_window(&self, number: WindowNumber, table: &WindowTable) {
+        if let Some(extent) = self.extent.write().as_mut().filter(|it| it.last_window == number) {
+            *extent = create_extent(extent.first_window, number, table);
+        }
+    }
+
     /// Replaces the lower bound that stood in for the window of height 1 while its index was lost.
     pub(crate) async fn set_first_window(&self, number: WindowNumber) -> Result<()> {
         if let Some(extent) = &mut *self.extent.write() {
@@ -414,7 +421,10 @@ pub fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 /// Returns the windows from `first_window` on that have an index object, in ascending order.
-async fn list_indexes(store: &Store, first_window: WindowNumber) -> Result<Vec<WindowNumber>> {
+pub(crate) async fn list_indexes(
+    store: &Store,
+    first_window: WindowNumber,
+) -> Result<Vec<WindowNumber>> {
     let prefix = Path::from(INDEX_PREFIX);
     let paths: Vec<_> = match first_window.checked_sub(1) {
         Some(previous) => store.list_objects_after(&prefix, &get_index_path(previous)).await?,

@@ -34,9 +34,12 @@ const HEIGHT_PREFIX: &str = "heights";
 pub const AUCTION_PREFIX: &str = "auctions";
 pub const CONFIGURATION_PREFIX: &str = "configurations";
 pub const TAIL_PREFIX: &str = "tails";
-pub const DIRECTORY_PREFIXES: [&str; 12] = [
+/// Segments and tails with certified blocks that a chain recovery has discarded.
+pub const DISCARDED_PREFIX: &str = "discarded";
+pub const DIRECTORY_PREFIXES: [&str; 13] = [
     AUCTION_PREFIX,
     CONFIGURATION_PREFIX,
+    DISCARDED_PREFIX,
     FRAGMENT_MARKER_PREFIX,
     FRAGMENT_PREFIX,
     HEIGHT_PREFIX,
@@ -121,6 +124,10 @@ pub fn get_tail_path(window: WindowNumber, last_height: Height) -> Path {
 pub fn parse_tail_path(path: &Path) -> Option<(WindowNumber, Height)> {
     let (window, last_height) = path.filename()?.split_once('-')?;
     Some((window.parse().ok()?, Height(last_height.parse().ok()?)))
+}
+
+pub fn get_discarded_path(first_height: Height, digest: Digest) -> Path {
+    Path::from(format!("{DISCARDED_PREFIX}/{}-{digest}", first_height.0))
 }
 
 pub fn has_segment_digest(path: &Path, bytes: &[u8]) -> bool {

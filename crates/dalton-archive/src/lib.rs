@@ -37,6 +37,7 @@ mod staging_files;
 mod store;
 mod suspect_windows;
 mod sweep;
+mod tail;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod verification;
@@ -57,6 +58,7 @@ pub use snapshots::ArchivedSnapshot;
 pub use staging_files::MIN_STAGING_FILE_AGE;
 pub use store::{FailedReads, Store};
 pub use sweep::DeletionSweep;
+pub use tail::{Tail, is_approved_by_recovery};
 pub use verification::{Checks, VerifiedWindow};
 pub use window::WindowNumber;
 pub use writer::ArchiveWriter;

@@ -22,7 +22,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::http_client::IdleTimeoutConnector;
 use crate::layout::{
-    CONFIGURATION_PREFIX, SEGMENT_PREFIXES, decode_envelope, get_numbered_path, has_segment_digest,
+    CONFIGURATION_PREFIX, DISCARDED_PREFIX, SEGMENT_PREFIXES, decode_envelope, get_numbered_path,
+    has_segment_digest,
 };
 use crate::location::RETRY_TIMEOUT;
 use crate::store::Backend;
@@ -103,8 +104,9 @@ impl Bucket {
 
     /// Returns the client that must write `path`, or `None` if the bucket locks nothing.
     pub async fn find_locking_client(&self, path: &Path) -> Result<Option<Arc<dyn ObjectStore>>> {
-        let is_irreplaceable = (SEGMENT_PREFIXES.into_iter().chain([CONFIGURATION_PREFIX]))
-            .any(|prefix| path.prefix_matches(&prefix.into()));
+        let is_irreplaceable =
+            (SEGMENT_PREFIXES.into_iter().chain([CONFIGURATION_PREFIX, DISCARDED_PREFIX]))
+                .any(|prefix| path.prefix_matches(&prefix.into()));
         let client = match self.get_lock_mode().await? {
             LockMode::Unavailable => return Ok(None),
             LockMode::LegalHold if is_irreplaceable => &self.legal_hold_client,

@@ -283,7 +283,7 @@ impl Archive {
 }
 
 /// Reads blocks of another archive in ascending order.
-struct SourceReader<'a> {
+pub(crate) struct SourceReader<'a> {
     archive: &'a Archive,
     /// With the height of its next block.
     stream: Option<(Height, BlockStream)>,
@@ -291,12 +291,12 @@ struct SourceReader<'a> {
 }
 
 impl<'a> SourceReader<'a> {
-    fn new(archive: &'a Archive, start_ms: Timestamp) -> Self {
+    pub fn new(archive: &'a Archive, start_ms: Timestamp) -> Self {
         let numbers = archive.list_windows(start_ms..Timestamp(u64::MAX));
         Self { archive, stream: None, segments: SegmentReader::new(archive, numbers) }
     }
 
-    async fn read_child(
+    pub async fn read_child(
         &mut self,
         target: &Archive,
         parent: &BlockHeader,

@@ -73,7 +73,8 @@ impl Archive {
         let mut scrubber =
             Scrubber { archive: self, sources, checks, summary, reported_paths, handle_event };
         scrubber.verify_metadata().await?;
-        if *heights.end() >= self.get_end().last_height {
+        let includes_end = *heights.end() >= self.get_end().last_height;
+        if includes_end {
             scrubber.verify_trailing_indexes().await?;
         }
 
@@ -119,6 +120,12 @@ impl Archive {
         let last_height = scrubber.summary.reached_height.max(*heights.end());
         for height in snapshots.take_while(|&height| height <= last_height) {
             scrubber.verify_snapshot(height).await?;
+        }
+        if includes_end {
+            let sources = scrubber.sources.clone();
+            scrubber
+                .handle_damage(self.list_tail_damage().await?, self.repair_tail(&sources))
+                .await;
         }
         Ok(scrubber.summary)
     }

@@ -11,9 +11,7 @@ use zstd::zstd_safe::{MAGICNUMBER, find_frame_compressed_size};
 
 use crate::archive::ignore_damage;
 use crate::keys::list_pointers;
-use crate::layout::{
-    SEGMENT_PREFIXES, TAIL_PREFIX, get_segment_prefix, has_segment_digest, parse_tail_path,
-};
+use crate::layout::{SEGMENT_PREFIXES, get_segment_prefix, has_segment_digest};
 use crate::segment::{SEGMENT_BYTES, decode_block};
 use crate::store::run_blocking;
 use crate::window::Window;
@@ -76,7 +74,6 @@ impl SegmentScan {
         Ok(scan)
     }
 
-    /// After a damaged frame, it continues at the next magic number.
     fn add_segment(
         mut self,
         chain_id: ChainId,
@@ -84,26 +81,37 @@ impl SegmentScan {
         path: Path,
         bytes: &[u8],
     ) -> Self {
-        let mut offset = 0;
-        while let Some(skipped_count) =
-            bytes[offset..].windows(4).position(|magic| magic == MAGICNUMBER.to_le_bytes())
-        {
-            let start = offset + skipped_count;
-            let end = start + find_frame_compressed_size(&bytes[start..]).unwrap_or(0);
-            offset = start + 1;
-            if let Ok(block) = decode_block(chain_id, &bytes[start..end]) {
-                let height = block.record.header.height;
-                self.pointers.extend(list_pointers(&block, number));
-                self.headers.insert(height, block.record.header);
-                let frame = (path.clone(), start as u64..end as u64);
-                self.frames.entry(height).or_default().push(frame);
-                offset = end;
-            }
+        for (range, block) in iter_intact_frames(chain_id, bytes) {
+            let height = block.record.header.height;
+            self.pointers.extend(list_pointers(&block, number));
+            self.headers.insert(height, block.record.header);
+            self.frames.entry(height).or_default().push((path.clone(), range));
         }
         let is_intact = has_segment_digest(&path, bytes);
         self.segments.insert(path, is_intact);
         self
     }
+}
+
+/// Returns the blocks of a segment with their byte ranges. No header is authenticated. After a
+/// damaged frame, it continues at the next magic number.
+pub(crate) fn iter_intact_frames(
+    chain_id: ChainId,
+    bytes: &[u8],
+) -> impl Iterator<Item = (Range<u64>, CommittedBlock)> {
+    let mut offset = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let is_magic = |magic: &[u8]| magic == MAGICNUMBER.to_le_bytes();
+            let start = offset + bytes[offset..].windows(4).position(is_magic)?;
+            let end = start + find_frame_compressed_size(&bytes[start..]).unwrap_or(0);
+            offset = start + 1;
+            if let Ok(block) = decode_block(chain_id, &bytes[start..end]) {
+                offset = end;
+                return Some((start as u64..end as u64, block));
+            }
+        }
+    })
 }
 
 impl Archive {
@@ -115,33 +123,6 @@ impl Archive {
             Ok(reader.read_intact_block(&period).await?.map(|block| (block, (reader, period))))
         };
         stream::try_unfold(state, read_next).boxed()
-    }
-
-    /// Streams the verified blocks after the archive's end that a writer has stored with
-    /// [`crate::ArchiveWriter::store_tail`].
-    pub async fn stream_tail_blocks(&self) -> Result<BlockStream> {
-        let (chain_id, end_window) =
-            (self.genesis.chain_id, self.get_window_number(self.get_end().end_ms));
-        let paths: Vec<_> = self.store.list_objects(&TAIL_PREFIX.into()).try_collect().await?;
-        let get_window = |path: &Path| Some(parse_tail_path(path)?.0);
-        let Some(number) = paths.iter().filter_map(get_window).filter(|&it| it >= end_window).min()
-        else {
-            return Ok(stream::empty().boxed());
-        };
-        let mut scan = SegmentScan::read(self, number).await?;
-        for path in paths {
-            if get_window(&path) == Some(number)
-                && let Some(bytes) = ignore_damage(self.store.read_object(&path).await)?
-            {
-                scan = run_blocking(move || scan.add_segment(chain_id, number, path, &bytes)).await;
-            }
-        }
-        let read_next = async |(mut reader, parent): (SegmentReader, BlockHeader)| {
-            let block = reader.find_child(&reader.archive.clone(), &parent).await?;
-            Ok(block.map(|block| (block.clone(), (reader, block.record.header.clone()))))
-        };
-        let reader = SegmentReader { scan, ..SegmentReader::new(self, number + 1..number + 1) };
-        Ok(stream::try_unfold((reader, self.get_last_header()), read_next).boxed())
     }
 
     /// Returns `None` if the frame is damaged. The header is not authenticated.

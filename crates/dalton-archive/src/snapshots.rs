@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use dalton_types::{
-    CertifiedHeader, Digest, Height, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_DISTANCE_BLOCKS, SnapshotId,
+    BlockRecord, CertifiedHeader, Digest, Height, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_DISTANCE_BLOCKS,
+    SnapshotId,
 };
 use futures_util::TryStreamExt;
 
@@ -39,7 +40,11 @@ impl Archive {
     /// Returns the snapshots in `heights` whose id an archived header carries, in ascending order.
     /// They include those that were stored and are missing now.
     pub async fn list_snapshots(&self, heights: RangeInclusive<Height>) -> Result<Vec<Height>> {
-        let heights = *heights.start()..=self.get_max_snapshot_height().min(*heights.end());
+        let last_height = self.get_max_snapshot_height().min(*heights.end());
+        self.list_stored_snapshots(*heights.start()..=last_height).await
+    }
+
+    async fn list_stored_snapshots(&self, heights: RangeInclusive<Height>) -> Result<Vec<Height>> {
         let mut found = Vec::new();
         for group in
             heights.start().0 / SNAPSHOT_GROUP_BLOCKS..=heights.end().0 / SNAPSHOT_GROUP_BLOCKS
@@ -58,21 +63,52 @@ impl Archive {
 
     /// Returns the last of [`Self::list_snapshots`] at or below `max_height`.
     pub async fn find_snapshot(&self, max_height: Height) -> Result<Option<Height>> {
-        let max_height = max_height.min(self.get_max_snapshot_height());
+        self.find_stored_snapshot(max_height.min(self.get_max_snapshot_height())).await
+    }
+
+    /// Like [`Self::find_snapshot`], including the snapshots whose header is not archived yet. It
+    /// lists every group of heights below `max_height` that has none.
+    pub async fn find_stored_snapshot(&self, max_height: Height) -> Result<Option<Height>> {
         for group in (0..=max_height.0 / SNAPSHOT_GROUP_BLOCKS).rev() {
             let start = Height(group * SNAPSHOT_GROUP_BLOCKS);
             let end = start.add_blocks(SNAPSHOT_GROUP_BLOCKS - 1).min(max_height);
-            if let Some(height) = self.list_snapshots(start..=end).await?.pop() {
+            if let Some(height) = self.list_stored_snapshots(start..=end).await?.pop() {
                 return Ok(Some(height));
             }
         }
         Ok(None)
     }
 
+    /// Deletes the snapshots from `first_height` on, which can be of blocks that a chain recovery has
+    /// discarded. It does nothing if another writer has archived that height since the recovery.
+    pub async fn delete_discarded_snapshots(&self, first_height: Height) -> Result<()> {
+        let mut paths = Vec::new();
+        for prefix in [SNAPSHOT_MARKER_PREFIX, SNAPSHOT_PREFIX] {
+            let offset = get_snapshot_path(prefix, first_height.subtract_blocks(1));
+            paths.extend(self.store.list_objects_after(&prefix.into(), &offset).await?);
+        }
+        paths.retain(|path| parse_object_number(path).map(Height) >= Some(first_height));
+        if !paths.is_empty() && self.refresh_end().await?.last_height < first_height {
+            for path in paths {
+                self.store.delete_object(&path).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Reads a snapshot, and checks it against the first header that carries its id.
     pub async fn read_snapshot(&self, height: Height) -> Result<ArchivedSnapshot> {
         let block = self.read_block(height.add_blocks(SNAPSHOT_DISTANCE_BLOCKS)).await?;
-        let (header, proof) = (block.record.header.clone(), block.record.proof.clone());
+        self.read_certified_snapshot(height, &block.record).await
+    }
+
+    /// Reads a snapshot, and checks it against the header of `record`, which must be verified.
+    pub async fn read_certified_snapshot(
+        &self,
+        height: Height,
+        record: &BlockRecord,
+    ) -> Result<ArchivedSnapshot> {
+        let (header, proof) = (record.header.clone(), record.proof.clone());
         let (path, certified_id) = (get_snapshot_path(SNAPSHOT_PREFIX, height), header.snapshot);
         let frame = self.store.read_object(&path).await?;
         let decode = move || {

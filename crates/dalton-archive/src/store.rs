@@ -90,7 +90,7 @@ impl Store {
         self.read_count.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn get_name(&self) -> &str {
+    pub fn get_name(&self) -> &str {
         &self.name
     }
 

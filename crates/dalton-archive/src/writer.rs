@@ -4,6 +4,9 @@
 //! overwrite each other with different content. Two writers' segments can differ, because a block
 //! has many valid commit proofs. The conditional creation of the index selects one writer's, and
 //! comes after everything that the index needs.
+//!
+//! An index also states the window of the next block. If a chain recovery discards that block, the
+//! chain can continue earlier, so the writer reopens the last window and replaces its index.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -15,7 +18,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use tokio::task::JoinHandle;
 
-use crate::archive::ignore_damage;
+use crate::archive::{ignore_damage, list_indexes};
 use crate::block_check::{check_parent, create_placeholder_parent, is_placeholder};
 use crate::index::{Entry, encode_buckets, list_entries};
 use crate::keys::list_pointers;
@@ -57,17 +60,18 @@ impl ArchiveWriter {
         }
     }
 
-    /// Stores the open window's unfinished segment as a *tail*, because on a halted chain no block
-    /// commits that window. After a failed upload of an earlier segment, [`Self::get_next_height`]
+    /// Stores the open window's unfinished segment as a *tail*, unless the store has it intact, because
+    /// on a halted chain no block commits that window. After a failed upload of an earlier segment, [`Self::get_next_height`]
     /// is back at the archive's end.
     pub async fn store_tail(&mut self) -> Result<()> {
         let Some(mut window) = self.open_window.take() else { return Ok(()) };
         window.wait_for_uploads(0).await?;
         let (store, window) = (&self.archive.store, self.open_window.insert(window));
         let end = (window.number, window.table.last_header.height);
-        store
-            .write_object(&get_tail_path(end.0, end.1), window.segment_bytes.clone().into())
-            .await?;
+        let path = get_tail_path(end.0, end.1);
+        if !store.read_object(&path).await.is_ok_and(|bytes| bytes == window.segment_bytes) {
+            store.write_object(&path, window.segment_bytes.clone().into()).await?;
+        }
         // A later tail stays: since a restart, the only sources may have been behind it.
         for path in store.list_objects(&TAIL_PREFIX.into()).try_collect::<Vec<_>>().await? {
             if parse_tail_path(&path).is_some_and(|other_end| other_end < end) {
@@ -104,7 +108,11 @@ impl ArchiveWriter {
             .map_err(|source| ArchiveError::InvalidBlock { height, source })?;
 
         let number = self.archive.get_window_number(header.time_ms);
-        let mut window = match self.open_window.take() {
+        let mut open_window = self.open_window.take();
+        if open_window.is_none() && header.time_ms < self.archive.get_end().end_ms {
+            open_window = Some(self.reopen_last_window(&parent).await?);
+        }
+        let mut window = match open_window {
             Some(window) if window.number == number => window,
             complete => {
                 if let Some(window) = complete {
@@ -118,15 +126,46 @@ impl ArchiveWriter {
         Ok(())
     }
 
+    /// Returns a builder with the blocks of the last window, which ends with `last_header`.
+    async fn reopen_last_window(&self, last_header: &BlockHeader) -> Result<WindowBuilder> {
+        let (archive, number) =
+            (&self.archive, self.archive.get_window_number(last_header.time_ms));
+        if archive.refresh_end().await?.last_height != last_header.height {
+            return Err(ArchiveError::Conflict(get_index_path(number)));
+        }
+        let height = last_header.height.add_blocks(1);
+        tracing::error!(%height, "a chain recovery has discarded the block that ended a window");
+        // An interrupted commit can have left empty indexes that lead to the discarded block.
+        for later_number in list_indexes(&archive.store, number + 1).await? {
+            let index = ignore_damage(archive.read_window(later_number).await)?;
+            if let Some(index) = index.filter(|index| index.table.last_header == *last_header) {
+                archive.store.delete_object(&index.path).await?;
+            }
+        }
+        let index = archive.read_window(number).await?;
+        let mut window = WindowBuilder::new(archive, number, index.table.parent.clone(), false);
+        window.is_reopened = true;
+        for location in index.blocks.iter().filter(|block| block.height < height) {
+            window.add_block(archive.read_listed_block(&index, location.height).await?).await?;
+        }
+        if window.get_last_header() != last_header {
+            return Err(index.create_error("it does not end with the archive's last block"));
+        }
+        Ok(window)
+    }
+
     async fn commit_window(&self, window: WindowBuilder, next_window: WindowNumber) -> Result<()> {
-        let (archive, number) = (&self.archive, window.number);
+        let (archive, number, is_reopened) = (&self.archive, window.number, window.is_reopened);
         let (parent, last_header) = (window.table.parent.clone(), window.table.last_header.clone());
         let parent_window = archive.get_window_number(parent.time_ms);
-        if parent.height > Height(0) {
+        if parent.height > Height(0) && !is_reopened {
             write_empty_windows(archive, parent_window + 1..number, &parent).await?;
         }
         let (path, bytes) = window.finish_proven_index(next_window).await?;
-        archive.store.create_object(&path, bytes.clone()).await?;
+        match is_reopened {
+            true => archive.store.write_object(&path, bytes.clone()).await?,
+            false => drop(archive.store.create_object(&path, bytes.clone()).await?),
+        }
         let stored = match archive.read_window(number).await {
             Err(ArchiveError::Damaged { .. }) => {
                 archive.store.write_object(&path, bytes).await?;
@@ -136,6 +175,11 @@ impl ArchiveWriter {
         };
         if (&stored.table.last_header, stored.table.next_window) != (&last_header, next_window) {
             return Err(ArchiveError::Conflict(path));
+        }
+        if is_reopened {
+            archive.replace_last_window(number, &stored.table);
+            // The auditor has read back only the previous index.
+            archive.report_suspect_window(number);
         }
         archive.record_window(number, &stored.table);
         archive.write_root().await?;
@@ -188,6 +232,8 @@ pub(crate) async fn delete_unreferenced_segments(archive: &Archive, window: &Win
 pub(crate) struct WindowBuilder {
     archive: Archive,
     number: WindowNumber,
+    /// Whether the window has an index, which its commit replaces.
+    is_reopened: bool,
     table: WindowTable,
     entries: Vec<Entry>,
     pointers: Vec<(Path, u64)>,
@@ -217,6 +263,7 @@ impl WindowBuilder {
         Self {
             archive: archive.clone(),
             number,
+            is_reopened: false,
             table,
             entries: Vec::new(),
             pointers: Vec::new(),

@@ -84,8 +84,8 @@ pub enum NodeError {
     Panicked(&'static str),
     #[error(transparent)]
     Archive(#[from] dalton_archive::ArchiveError),
-    #[error("the archive holds no intact snapshot")]
-    NoArchivedSnapshot,
+    #[error("the archive holds no block")]
+    EmptyArchive,
     #[error("config key endpoints is invalid: {0}")]
     Endpoints(#[from] dalton_client::ConfigError),
 }

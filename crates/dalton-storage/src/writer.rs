@@ -38,6 +38,11 @@ impl WalRequest {
 pub struct PendingSync(Receiver<SyncPoint>);
 
 impl PendingSync {
+    /// Fails if the sync or an earlier write has failed.
+    pub fn wait_until_durable(self) -> Result<()> {
+        self.wait_for_completion().map(drop)
+    }
+
     pub(crate) fn wait_for_completion(self) -> Result<SyncPoint> {
         self.0.recv().map_err(|_| StorageError::Closed)
     }

@@ -10,4 +10,5 @@ mod lookup;
 mod object_lock;
 mod slow_uploads;
 mod support;
+mod tails;
 mod verification;

@@ -1,19 +1,23 @@
 //! Copying new blocks into the store.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_archive::{ArchiveError, ArchiveWriter, verify_block};
-use dalton_types::{BlockHeader, CertificateError, CommittedBlock, Timestamp};
-use futures_util::future::join_all;
+use dalton_archive::{
+    ArchiveError, ArchiveWriter, BlockError, Tail, is_approved_by_recovery, verify_block,
+};
+use dalton_types::{BlockHeader, BlockRecord, CertificateError, CommittedBlock, Height, Timestamp};
+use futures_util::future::{join_all, try_join};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Context;
-use super::source::{BlockSource, IntactBlockReader};
+use super::source::{BlockSource, IntactBlockReader, verify_certificate};
 use crate::NodeError;
+use crate::threads::StopSignal;
 
 /// Lets reading and checking overlap with compression.
 const QUEUED_BLOCK_COUNT: usize = 8;
@@ -22,79 +26,127 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// Without a block for this long, the open window may have become the only copy of its blocks.
 const TAIL_DELAY: Duration = Duration::from_secs(2);
+/// While no block arrives, the tail is read back at this interval.
+const TAIL_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+const DISCARD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns only if the store holds blocks of another chain, which the node must not confirm.
-pub async fn follow_chain(context: &Context) -> NodeError {
+/// Why no further block can be appended.
+enum Interruption {
+    /// The next block is lost. This is the header of the first later one that a validator holds.
+    Loss(Box<BlockHeader>),
+    /// A chain recovery has discarded the last block that was read, which has this height.
+    Discard(Height),
+    Stop,
+}
+
+/// Returns after `stop_signal`, once the open window is stored. Fails only if the store's windows
+/// hold blocks of another chain, which the node must not confirm.
+pub async fn follow_chain(context: &Context, stop_signal: &StopSignal) -> Result<(), NodeError> {
     let (archive, mut retry_delay) = (&context.archive, RETRY_DELAY);
     let mut header_after_loss = None;
     loop {
         let last_header = archive.get_last_header();
         if context.is_outside_term(&last_header) {
-            return NodeError::DiscardedArchiveBlock(last_header.height);
+            return Err(NodeError::DiscardedArchiveBlock(last_header.height));
         }
-        let (sender, receiver) = mpsc::channel(QUEUED_BLOCK_COUNT);
-        let mut writer = match header_after_loss.take() {
-            Some(header) => ArchiveWriter::resume_after_loss(archive.clone(), &header),
-            None => ArchiveWriter::new(archive.clone()),
-        };
-        let (parent, first_height) = (writer.get_last_header(), archive.get_end().last_height);
-        let result = tokio::select! {
-            header = read_blocks(context, parent, sender.clone()) => match header {
-                Some(header) => Ok(header),
-                None => continue,
-            },
-            error = write_blocks(context, &mut writer, receiver) => Err(error),
-        };
-        let store_open_window = async {
-            let header = result?;
-            writer.store_open_window().await.map(|()| header)
-        };
-        let error = match store_open_window.await {
-            Ok(header) => {
+        let error = match copy_blocks(context, header_after_loss.take(), stop_signal).await {
+            Ok(Interruption::Loss(header)) => {
                 tracing::error!(height = %header.height, "blocks are lost; continuing after them");
-                header_after_loss = Some(header);
+                header_after_loss = Some(*header);
                 continue;
             }
+            Ok(Interruption::Discard(height)) if height <= archive.get_end().last_height => {
+                return Err(NodeError::DiscardedArchiveBlock(height));
+            }
+            Ok(Interruption::Discard(height)) => {
+                tracing::error!(%height, "a chain recovery has discarded a certified block");
+                context.state.lock().received_blocks = Default::default();
+                continue;
+            }
+            Ok(Interruption::Stop) => return Ok(()),
             Err(error) => error,
         };
         context.record_result::<()>("write blocks", Err(error));
-        if archive.get_end().last_height > first_height {
+        if archive.get_end().last_height > last_header.height {
             retry_delay = RETRY_DELAY;
         }
-        sleep(retry_delay).await;
+        if timeout(retry_delay, stop_signal.wait_for_stop()).await.is_ok() {
+            return Ok(());
+        }
         retry_delay = MAX_WRITE_RETRY_DELAY.min(2 * retry_delay);
         // Another writer may have gone ahead. If this fails, so does the next write.
         let _ = archive.refresh_end().await;
     }
 }
 
-/// If a block is lost, returns the header of the next block that a validator holds. Returns `None`
-/// if a chain recovery has discarded the last block that was read.
+/// Appends blocks after the archive's end until an interruption, and then stores the open window.
+async fn copy_blocks(
+    context: &Context,
+    header_after_loss: Option<BlockHeader>,
+    stop_signal: &StopSignal,
+) -> Result<Interruption, ArchiveError> {
+    let mut tail = tokio::select! {
+        tail = context.archive.read_tail() => tail?,
+        () = stop_signal.wait_for_stop() => return Ok(Interruption::Stop),
+    };
+    for error in tail.take_errors() {
+        tracing::warn!(%error, "the stored part of the open window is incomplete");
+    }
+    let mut writer = match header_after_loss {
+        Some(header) => ArchiveWriter::resume_after_loss(context.archive.clone(), &header),
+        None => ArchiveWriter::new(context.archive.clone()),
+    };
+    let ((sender, receiver), parent) =
+        (mpsc::channel(QUEUED_BLOCK_COUNT), writer.get_last_header());
+    let read_until_stop = async {
+        Ok(tokio::select! {
+            interruption = read_blocks(context, parent, sender) => interruption,
+            () = stop_signal.wait_for_stop() => Interruption::Stop,
+        })
+    };
+    let (interruption, ()) =
+        try_join(read_until_stop, write_blocks(context, &mut writer, tail, receiver)).await?;
+    match interruption {
+        Interruption::Loss(_) => writer.store_open_window().await?,
+        Interruption::Discard(_) | Interruption::Stop => writer.store_tail().await?,
+    }
+    Ok(interruption)
+}
+
 async fn read_blocks(
     context: &Context,
     mut parent: BlockHeader,
     sender: mpsc::Sender<Arc<CommittedBlock>>,
-) -> Option<BlockHeader> {
+) -> Interruption {
     let (mut source, mut missing_since) = (BlockSource::new(context), None);
     loop {
-        let height = parent.height.add_blocks(1);
+        let (height, is_displaced) = (parent.height.add_blocks(1), Cell::new(false));
         let read = source.read_block(height, |configurations, record| {
-            verify_block(configurations, &parent, record)
+            let result = verify_block(configurations, &parent, record);
+            // Below a recovery block, only the hashes show which blocks are its ancestors.
+            if result == Err(BlockError::NotChild(parent.height))
+                && record.header.height == height
+                && is_approved_by_recovery(record)
+                && verify_certificate(configurations, record).is_ok()
+            {
+                is_displaced.set(true);
+            }
+            result
         });
         let result = read.await;
         let denial = result.as_ref().err().filter(|error| error.is_denied);
         missing_since = denial.map(|_| missing_since.unwrap_or_else(Instant::now));
         let is_lost = denial.zip(missing_since).is_some_and(|(error, since)| error.is_lost(since));
-        if let Some(block) = context.record_result("read blocks", result) {
+        let block = context.record_result("read blocks", result);
+        if let Some(block) = block.filter(|_| !is_displaced.get()) {
             parent = block.record.header.clone();
             context.state.lock().received_blocks.record_block(&block);
             // The receiver is dropped only together with this future.
             let _ = sender.send(block).await;
-        } else if context.is_outside_term(&parent) {
-            tracing::error!(height = %parent.height, "a chain recovery has discarded a certified block");
-            return None;
+        } else if is_displaced.get() || context.is_outside_term(&parent) {
+            return Interruption::Discard(parent.height);
         } else if is_lost && let Some(header) = find_retained_header(context, &parent).await {
-            return Some(header);
+            return Interruption::Loss(header.into());
         } else {
             sleep(RETRY_DELAY).await;
         }
@@ -120,39 +172,70 @@ async fn find_retained_header(context: &Context, parent: &BlockHeader) -> Option
     None
 }
 
+/// Returns when `receiver` is closed. `tail` is what earlier writers have stored of the open window.
 async fn write_blocks(
     context: &Context,
     writer: &mut ArchiveWriter,
+    mut tail: Tail,
     mut receiver: mpsc::Receiver<Arc<CommittedBlock>>,
-) -> ArchiveError {
-    let mut tail_end = writer.get_next_height();
+) -> Result<(), ArchiveError> {
+    let mut tail_delay = TAIL_DELAY;
     loop {
-        let Ok(block) = timeout(TAIL_DELAY, receiver.recv()).await else {
+        let Ok(block) = timeout(tail_delay, receiver.recv()).await else {
             let next_height = writer.get_next_height();
-            if next_height != tail_end {
-                match writer.store_tail().await {
-                    Ok(()) => tail_end = next_height,
-                    Err(error) if writer.get_next_height() != next_height => return error,
-                    Err(error) => tracing::warn!(%error, "cannot store the open window; retrying"),
-                }
+            match writer.store_tail().await {
+                Ok(()) => tail_delay = TAIL_CHECK_INTERVAL,
+                Err(error) if writer.get_next_height() != next_height => return Err(error),
+                Err(error) => tracing::warn!(%error, "cannot store the open window; retrying"),
             }
             continue;
         };
-        let block = block.expect("the sender is dropped together with this future");
+        let Some(block) = block else { return Ok(()) };
+        tail_delay = TAIL_DELAY;
         let (header, end) = (block.record.header.clone(), context.archive.get_end());
-        let write_block = async {
-            context.store_configurations().await?;
-            writer.append_block(block).await
-        };
-        if let Err(error) = write_block.await {
-            return error;
+        context.store_configurations().await?;
+        if is_approved_by_recovery(&block.record) {
+            remove_discarded_data(context, &mut tail, &block.record).await?;
         }
+        writer.append_block(block).await?;
         if context.archive.get_end() != end {
             context.record_result("write blocks", Ok::<_, Infallible>(()));
         }
         let mut state = context.state.lock();
         state.followed_transaction_count += u64::from(header.transaction_count);
         state.followed_header = header;
+    }
+}
+
+/// Removes from the open window what the block `approved` of a chain recovery displaces.
+async fn remove_discarded_data(
+    context: &Context,
+    tail: &mut Tail,
+    approved: &BlockRecord,
+) -> Result<(), ArchiveError> {
+    let result = tail.move_discarded_objects(approved).await;
+    context.discard_notification.notify_one();
+    result?;
+    context.archive.delete_discarded_snapshots(approved.header.height).await
+}
+
+/// Reports the discarded blocks in the store as a failure, until the operator has removed them.
+pub async fn report_discarded_blocks(context: &Context) -> Infallible {
+    loop {
+        if let Ok(paths) = context.archive.list_discarded_objects().await {
+            let result = paths.first().map_or(Ok(()), |path| {
+                Err(format!(
+                    "a chain recovery has discarded certified blocks, so clients may hold void \
+                     certificates; keep {path} and the other objects of its directory as evidence, \
+                     and then delete them from the store"
+                ))
+            });
+            if context.record_result("keep every certified block", result).is_some() {
+                context.discard_notification.notified().await;
+                continue;
+            }
+        }
+        sleep(DISCARD_CHECK_INTERVAL).await;
     }
 }
 

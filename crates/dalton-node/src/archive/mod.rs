@@ -23,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dalton_archive::Archive;
 use dalton_client::tls::load_acceptor;
@@ -30,8 +31,8 @@ use dalton_client::{Client, files};
 use dalton_client_protocol::ArchiveStatus;
 use dalton_types::{BlockHeader, Height, PrivateKey, Signer, StoreId};
 use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
 
 pub use self::config::{ArchiveConfig, DEFAULT_ARCHIVE_PORT};
 use self::confirmation::CONFIRMATION_LIFETIME;
@@ -46,6 +47,8 @@ use crate::upgrade::find_required_release;
 
 /// They wait for sockets and the store. Hashing and compression run on other threads.
 const RUNTIME_THREAD_COUNT: usize = 2;
+/// How long a stop waits for the store to take the open window.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_ACTIVITY: &str = "check the store";
 const READ_ACTIVITY: &str = "read an object";
 
@@ -58,6 +61,8 @@ struct Context {
     progress_file: Mutex<ProgressFile>,
     /// What the ledger should hold as confirmed. `None` until the first check of the store.
     checked_height: watch::Sender<Option<confirmation::CheckedHeight>>,
+    /// Signals that the store can have new objects with discarded blocks.
+    discard_notification: Notify,
     started_at: Instant,
     state: Mutex<State>,
 }
@@ -74,7 +79,7 @@ struct State {
     failures: BTreeMap<&'static str, String>,
 }
 
-/// A running archive node. Dropping it stops it at once, which loses nothing that it has confirmed.
+/// A running archive node. Dropping it stops it, after it has stored its open window.
 pub struct ArchiveNode {
     threads: ThreadGroup,
 }
@@ -123,9 +128,16 @@ impl ArchiveNode {
         threads.spawn_thread("archive", ThreadPriority::Normal, move || {
             let context = &writer_context;
             runtime.block_on(async {
+                let wait_for_stop_timeout = async {
+                    stop_signal.wait_for_stop().await;
+                    sleep(STOP_TIMEOUT).await;
+                };
                 tokio::select! {
-                    () = stop_signal.wait_for_stop() => {}
-                    error = follower::follow_chain(context) => stop_signal.report_failure(error),
+                    () = wait_for_stop_timeout => tracing::warn!("cannot store the open window in time"),
+                    result = follower::follow_chain(context, &stop_signal) => {
+                        result.unwrap_or_else(|error| stop_signal.report_failure(error))
+                    }
+                    _ = follower::report_discarded_blocks(context) => {}
                     _ = snapshots::store_snapshots(context) => {}
                     _ = snapshots::repair_snapshots(context) => {}
                     _ = confirmation::confirm_heights(context) => {}
@@ -178,7 +190,17 @@ impl Context {
         let (checked_height, started_at) = (watch::Sender::default(), Instant::now());
         let (path, store_id) = (config.resolve_path(&config.progress_file), archive.get_store_id());
         let progress_file = ProgressFile::load(path, StoreId(store_id.0), archive.clone()).into();
-        Self { config, key, client, archive, progress_file, checked_height, started_at, state }
+        Self {
+            config,
+            key,
+            client,
+            archive,
+            progress_file,
+            checked_height,
+            discard_notification: Notify::new(),
+            started_at,
+            state,
+        }
     }
 
     fn get_store_id(&self) -> StoreId {

@@ -1,19 +1,22 @@
 //! Creating a validator's data directory from an archive.
 
-use dalton_archive::{Archive, ArchiveError, Store};
+use dalton_archive::{Archive, ArchiveError, ArchivedSnapshot, Store, Tail};
 use dalton_client::files;
 use dalton_storage::Storage;
-use dalton_types::Height;
-use futures_util::{StreamExt, TryStreamExt};
+use dalton_types::{Height, SNAPSHOT_DISTANCE_BLOCKS};
+use futures_util::TryStreamExt;
 
 use crate::node::Credentials;
 use crate::upgrade::check_data_directory_user;
 use crate::{NodeConfig, NodeError};
 
-#[derive(Clone, Copy, Debug, serde::Serialize)]
+#[derive(Debug)]
 pub struct RestoredRange {
+    /// 0 if the store has no intact snapshot, so that the validator executes every block.
     pub snapshot_height: Height,
     pub last_height: Height,
+    /// The damaged or unreadable objects after the store's last window. They can hold later blocks.
+    pub errors: Vec<ArchiveError>,
 }
 
 /// Fills a missing or empty data directory with the newest intact snapshot in `store` and the
@@ -28,37 +31,69 @@ pub async fn restore_validator(
     let credentials =
         Credentials::load_for_command(config, archive.get_configurations().get_proofs())?;
     let storage_config = credentials.create_storage_config(config);
-    let mut max_height = archive.get_end().last_height;
-    let (snapshot_height, snapshot) = loop {
-        let height =
-            archive.find_snapshot(max_height).await?.ok_or(NodeError::NoArchivedSnapshot)?;
-        match archive.read_snapshot(height).await {
-            Err(error @ (ArchiveError::Damaged { .. } | ArchiveError::Missing(_))) => {
-                tracing::warn!(%height, %error, "skipping a snapshot");
-                max_height = height.subtract_blocks(1);
-            }
-            result => break (height, result?),
+    let mut tail = archive.read_tail().await?;
+    let (last_height, mut errors) = (tail.get_last_header().height, tail.take_errors());
+    if last_height == Height(0) {
+        return Err(errors.pop().map_or(NodeError::EmptyArchive, NodeError::from));
+    }
+    let snapshot = find_intact_snapshot(&archive, &tail).await?;
+    let snapshot_height = snapshot.as_ref().map_or(Height(0), |(height, _)| *height);
+    // Consensus needs the recent blocks at the snapshot, and the one before them. Archive nodes need
+    // the blocks after their last window from the validators.
+    let end_height = archive.get_end().last_height;
+    let first_height = match snapshot_height.min(end_height) {
+        Height(0) => Height(1),
+        height => {
+            let time_ms = archive.read_block(height).await?.record.header.time_ms;
+            let start_ms =
+                time_ms.subtract_ms(storage_config.context.parameters.get_recent_window_ms());
+            archive.find_height_at_time(start_ms).await?.subtract_blocks(1).max(Height(1))
         }
     };
-    // Consensus needs the recent blocks at the snapshot, and the one before them.
-    let snapshot_time_ms = archive.read_block(snapshot_height).await?.record.header.time_ms;
-    let start_ms =
-        snapshot_time_ms.subtract_ms(storage_config.context.parameters.get_recent_window_ms());
-    let first_height =
-        archive.find_height_at_time(start_ms).await?.subtract_blocks(1).max(Height(1));
 
     Storage::create_for_rejoin(&storage_config)?;
-    // A failed write also fails the sync that precedes the snapshot.
+    // A failed write also fails the sync.
     let (mut storage, _) = Storage::open(&storage_config, |event| tracing::error!(?event))?;
     for proof in archive.get_configurations().get_proofs().iter() {
         storage.store_configuration_proof(proof)?;
     }
-    let mut blocks =
-        archive.stream_blocks(first_height).await?.chain(archive.stream_tail_blocks().await?);
-    while let Some(block) = blocks.try_next().await? {
-        storage.store_block(block);
+    if first_height <= end_height {
+        let mut blocks = archive.stream_blocks(first_height).await?;
+        while let Some(block) = blocks.try_next().await? {
+            storage.store_block(block);
+        }
     }
-    let snapshots = storage.get_snapshot_store();
-    snapshots.write_snapshot(snapshot_height, |writer| writer.write_all(&snapshot.bytes))?;
-    Ok(RestoredRange { snapshot_height, last_height: storage.get_reader().get_last_height() })
+    for height in end_height.0 + 1..=last_height.0 {
+        storage.store_block(tail.read_block(Height(height)).await?);
+    }
+    storage.start_data_sync().wait_until_durable()?;
+    if let Some((height, snapshot)) = snapshot {
+        let snapshots = storage.get_snapshot_store();
+        snapshots.write_snapshot(height, |writer| writer.write_all(&snapshot.bytes))?;
+    }
+    Ok(RestoredRange { snapshot_height, last_height, errors })
+}
+
+/// Returns the newest snapshot that matches its certifying header, which can be in `tail`.
+async fn find_intact_snapshot(
+    archive: &Archive,
+    tail: &Tail,
+) -> Result<Option<(Height, ArchivedSnapshot)>, ArchiveError> {
+    let mut max_height = tail.get_last_header().height.subtract_blocks(SNAPSHOT_DISTANCE_BLOCKS);
+    while let Some(height) = archive.find_stored_snapshot(max_height).await?
+        && height > Height(0)
+    {
+        let read_snapshot = async {
+            let block = tail.read_block(height.add_blocks(SNAPSHOT_DISTANCE_BLOCKS)).await?;
+            archive.read_certified_snapshot(height, &block.record).await
+        };
+        match read_snapshot.await {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(%height, %error, "skipping a snapshot")
+            }
+            result => return Ok(Some((height, result?))),
+        }
+        max_height = height.subtract_blocks(1);
+    }
+    Ok(None)
 }

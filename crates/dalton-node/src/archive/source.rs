@@ -248,7 +248,7 @@ impl<'a> IntactBlockReader<'a> {
     }
 }
 
-fn verify_certificate(
+pub fn verify_certificate(
     configurations: &ConfigurationChain,
     record: &BlockRecord,
 ) -> Result<(), BlockError> {

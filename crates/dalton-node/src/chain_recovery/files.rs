@@ -1,6 +1,6 @@
 //! The files that validators exchange in a chain recovery. None holds a key or a sealing share.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
@@ -15,7 +15,6 @@ use dalton_types::{
     QuorumCertificate, RecoveryReporter, RoundNumber, Signable, Signature, View, Vote, VoteTarget,
     decode, encode,
 };
-use futures_util::TryStreamExt;
 
 use super::execution::MAX_CHAIN_LENGTH;
 use super::{RecoveryError, Result};
@@ -152,25 +151,29 @@ impl RecoveryEvidence {
         Ok(())
     }
 
-    /// Adds the archive's last blocks, which the recovery must then extend.
-    pub async fn add_archive(&mut self, genesis: Arc<ChainContext>, store: Store) -> Result<()> {
+    /// Adds the archive's last blocks, which the recovery must then extend. Fails if damage can hide
+    /// later ones. Returns the height of a certified block that the archive has seen and not stored.
+    pub async fn add_archive(
+        &mut self,
+        genesis: Arc<ChainContext>,
+        store: Store,
+    ) -> Result<Option<Height>> {
         let archive = Archive::open(store, genesis).await?;
         merge_items(&mut self.configurations, archive.get_configurations().get_proofs().to_vec());
-        let last_height = archive.get_end().last_height;
-        let mut blocks = VecDeque::new();
+        let mut tail = archive.read_tail().await?;
+        if let Some(error) = tail.take_errors().into_iter().next() {
+            return Err(error.into());
+        }
+        let last_height = tail.get_last_header().height;
         for height in last_height.subtract_blocks(TAIL_BLOCK_COUNT).0 + 1..=last_height.0 {
-            blocks.push_back(archive.read_block(Height(height)).await?);
-        }
-        let mut later_blocks = archive.stream_tail_blocks().await?;
-        while let Some(block) = later_blocks.try_next().await? {
-            blocks.push_back(block);
-            blocks.drain(..blocks.len().saturating_sub(TAIL_BLOCK_COUNT as usize));
-        }
-        for block in blocks {
+            let block = tail.read_block(Height(height)).await?;
             self.add_block(&block);
             merge_items(&mut self.certificates, [get_certified_header(&block.record)]);
         }
-        Ok(())
+        // Only a later block commits a window.
+        let ends_with_window =
+            last_height > Height(0) && last_height == archive.get_end().last_height;
+        Ok(ends_with_window.then(|| last_height.add_blocks(1)))
     }
 }
 

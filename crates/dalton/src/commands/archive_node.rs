@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf, absolute};
 use anyhow::{Context, Result};
 use dalton_archive::StoreLocation;
 use dalton_client::{Client, files};
-use dalton_node::{ArchiveConfig, ArchiveNode, ReleaseStore};
+use dalton_node::{ArchiveConfig, ArchiveNode, ReleaseStore, RestoredRange};
 use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
@@ -120,14 +120,7 @@ impl Command {
                 let node_config = load_config_in_node_release(&config)?;
                 let store = StoreLocation::from(store).open_store(Path::new(""))?;
                 let range = dalton_node::restore_validator(&node_config, store).await?;
-                let text = format!(
-                    "Restored the snapshot at height {} and the blocks through {}.\n\
-                     Next: dalton node start --config {}",
-                    range.snapshot_height,
-                    range.last_height,
-                    quote_path(&config)
-                );
-                Ok(Report::new(text, json!(range)))
+                Ok(describe_restored_range(&range, &config))
             }),
         }
     }
@@ -167,6 +160,31 @@ impl InitArguments {
         );
         Ok(report)
     }
+}
+
+fn describe_restored_range(range: &RestoredRange, config: &Path) -> Report {
+    let RestoredRange { snapshot_height, last_height, errors } = range;
+    let mut text = match snapshot_height.0 {
+        0 => format!(
+            "Restored the blocks through {last_height}; the store has no intact snapshot.\n"
+        ),
+        _ => format!(
+            "Restored the snapshot at height {snapshot_height} and the blocks through {last_height}.\n"
+        ),
+    };
+    let errors: Vec<_> = errors.iter().map(ToString::to_string).collect();
+    text.extend(errors.iter().map(|error| format_field("Damage", error)));
+    let status = if errors.is_empty() {
+        text += &format!("Next: dalton node start --config {}", quote_path(config));
+        ExitStatus::Success
+    } else {
+        text += "Later certified blocks may be missing. Before a chain recovery, restore from another \
+                 store, or repair this one with `dalton archive verify --repair-from`.";
+        ExitStatus::InvalidCertificate
+    };
+    let json =
+        json!({ "snapshot_height": snapshot_height, "last_height": last_height, "damage": errors });
+    Report { text, json, status }
 }
 
 async fn describe_archives(client: &Client) -> Result<Report> {

@@ -77,8 +77,9 @@ impl Arguments {
         }
         let (from_height, end) = (Height(self.from_height), archive.get_end().last_height);
         let last_height = self.to_height.map_or(end, Height);
+        // A young archive has only blocks after its end.
         ensure!(
-            from_height <= last_height && last_height <= end,
+            from_height <= last_height.max(Height(1)) && last_height <= end,
             "cannot verify heights {from_height} to {last_height}: the archive ends at height {end}"
         );
         let mut checkpoint = self.load_checkpoint(&archive)?;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use dalton_archive::StoreLocation;
 use dalton_client::files;
 use dalton_node::NodeConfig;
@@ -88,19 +88,29 @@ pub struct Checks {
 }
 
 impl Checks {
-    fn load_evidence(&self, config: &NodeConfig) -> Result<RecoveryEvidence> {
+    /// Also returns the highest certified block that an archive has seen and not stored.
+    fn load_evidence(&self, config: &NodeConfig) -> Result<(RecoveryEvidence, Option<Height>)> {
         let genesis = Arc::new(files::load_genesis(&config.genesis_file)?.1);
         let mut evidence = RecoveryEvidence::default();
         for path in &self.certificates {
             evidence.add_certificate_file(&genesis, path)?;
         }
+        let mut unstored_height = None;
         for location in &self.archive {
-            block_on(async {
+            let height = block_on(async {
                 let store = StoreLocation::from(location.clone()).open_store(Path::new(""))?;
-                Ok(evidence.add_archive(Arc::clone(&genesis), store).await?)
+                let name = store.get_name().to_owned();
+                evidence.add_archive(Arc::clone(&genesis), store).await.with_context(|| {
+                    format!(
+                        "cannot read the last blocks of archive {name}, which the recovery must \
+                         keep; `dalton archive verify` names any damage, and repairs it with \
+                         --repair-from"
+                    )
+                })
             })?;
+            unstored_height = unstored_height.max(height);
         }
-        Ok(evidence)
+        Ok((evidence, unstored_height))
     }
 
     fn check_discard_flag(&self, plan: &RecoveryPlan) -> Result<()> {
@@ -141,21 +151,21 @@ impl Command {
             }
             Self::Propose { node, reports, checks, output } => {
                 let config = load_config_in_node_release(&node.config)?;
-                let mut evidence = checks.load_evidence(&config)?;
+                let (mut evidence, unstored_height) = checks.load_evidence(&config)?;
                 for path in &reports {
                     evidence.merge_evidence(RecoveryEvidence::load_file(path)?);
                 }
                 let (proposal, plan) = propose_recovery(&config, evidence)?;
                 checks.check_discard_flag(&plan)?;
                 proposal.save_file(&output)?;
-                Ok(describe_plan(&plan, "Proposal", Some(&output)))
+                Ok(describe_plan(&plan, unstored_height, "Proposal", Some(&output)))
             }
             Self::Approve { node, proposal, checks, output, new_key } => {
                 let (config, proposal) = (
                     load_config_in_node_release(&node.config)?,
                     RecoveryProposal::load_file(&proposal)?,
                 );
-                let evidence = checks.load_evidence(&config)?;
+                let (evidence, unstored_height) = checks.load_evidence(&config)?;
                 let mut checked = CheckedRecovery::check_proposal(&config, proposal, evidence)?;
                 new_key.map(|path| checked.add_new_key(&path)).transpose()?;
                 if let Some(output) = &output {
@@ -163,7 +173,8 @@ impl Command {
                     check_output(output)?;
                     checked.sign_approval()?.save_file(output)?;
                 }
-                let mut report = describe_plan(&checked.plan, "Approval", output.as_deref());
+                let mut report =
+                    describe_plan(&checked.plan, unstored_height, "Approval", output.as_deref());
                 if let Some(key) = checked.find_missing_key() {
                     let text = format!(
                         "a prepared block rotates this validator to {key}; the approval counts only with --new-key FILE"
@@ -199,7 +210,12 @@ fn check_output(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn describe_plan(plan: &RecoveryPlan, file_label: &str, file: Option<&Path>) -> Report {
+fn describe_plan(
+    plan: &RecoveryPlan,
+    unstored_height: Option<Height>,
+    file_label: &str,
+    file: Option<&Path>,
+) -> Report {
     let (header, prepared_count) = (plan.get_recovery_header(), plan.headers.len() - 1);
     let mut report = Report::new("", json!({}));
     report.add_field("Recovery", header.get_hash(), "hash", header.get_hash());
@@ -207,6 +223,12 @@ fn describe_plan(plan: &RecoveryPlan, file_label: &str, file: Option<&Path>) -> 
     let text = format!("{prepared_count} prepared blocks after the last committed one");
     report.add_field("Keeps", text, "prepared_block_count", prepared_count);
     add_recovery_fields(&mut report, &plan.context, &plan.recovery);
+    if let Some(height) = unstored_height.filter(|&height| height >= header.height) {
+        let text = format!(
+            "certified block {height} and possibly later ones, which an archive has seen and not stored"
+        );
+        report.add_field("Loses", text, "lost_height", height);
+    }
     report.add_field(
         "Voids",
         format_list(&plan.voided_auctions),
@@ -241,7 +263,9 @@ pub fn add_recovery_fields(report: &mut Report, context: &ChainContext, recovery
         );
     }
     let height = recovery.discarded_height;
-    let text = height.map_or("nothing".into(), |it| format!("prepared blocks from height {it} on"));
+    let text = height.map_or("no block that the evidence holds".into(), |it| {
+        format!("prepared blocks from height {it} on")
+    });
     report.add_field("Discards", text, "discarded_height", height);
 }
 

@@ -1,7 +1,7 @@
 //! Archives in a chain recovery.
 
 use dalton_node::chain_recovery::{RecoveryError, propose_recovery};
-use dalton_types::ValidatorIndex;
+use dalton_types::{CommitProof, CommittedBlock, Digest, Phase, ValidatorIndex, View};
 
 use super::*;
 
@@ -63,6 +63,45 @@ impl Fixture {
         cluster.approve_and_install(0..4, &cluster.propose_from_reports(0..4));
         cluster.start_nodes(0..VALIDATOR_COUNT).await;
         fixture
+    }
+
+    /// Stops every validator, and recovers the chain from the store alone. Returns the restored height.
+    async fn recover_from_store(&mut self) -> Height {
+        self.cluster.stop_running_nodes();
+        let mut height = Height(0);
+        for index in 0..VALIDATOR_COUNT {
+            self.cluster.delete_data_directory(index);
+            let config = &self.cluster.configs[index];
+            height = restore_validator(config, self.get_store()).await.unwrap().last_height;
+        }
+        let (store, cluster) = (self.get_store(), &mut self.cluster);
+        let mut evidence = cluster.export_reports(0..4);
+        evidence.add_archive(cluster.chain.context.clone(), store).await.unwrap();
+        let (proposal, _) = propose_recovery(&cluster.configs[0], evidence).unwrap();
+        cluster.approve_and_install(0..4, &proposal);
+        cluster.start_nodes(0..VALIDATOR_COUNT).await;
+        height
+    }
+
+    async fn wait_for_discard_error(&mut self) {
+        let node = self.archives[0].node.take().unwrap();
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || sender.send(node.run_until_signal()));
+        let error = await_with_timeout(receiver).await.unwrap().unwrap_err().to_string();
+        assert!(error.contains("recovery has discarded it"), "{error}");
+    }
+
+    /// Asserts that the node reports discarded blocks, also after a restart, until they are removed.
+    async fn assert_discarded_blocks_are_reported(&mut self) {
+        let has_failure = |status: &ArchiveStatus| {
+            status.failures.iter().any(|it| it.contains("has discarded certified blocks"))
+        };
+        self.wait_for_archive(0, has_failure).await;
+        self.stop_archive(0);
+        self.start_archive(0);
+        self.wait_for_archive(0, has_failure).await;
+        fs::remove_dir_all(self.get_path("a/discarded")).unwrap();
+        self.wait_for_archive(0, |status| !has_failure(status)).await;
     }
 }
 
@@ -132,9 +171,92 @@ async fn an_archive_node_follows_a_recovery_that_discards_blocks_of_its_open_win
 #[tokio::test(flavor = "multi_thread")]
 async fn an_archive_node_stops_if_a_recovery_has_discarded_its_stored_blocks() {
     let mut fixture = Fixture::recover_without_archive(2000, |it| it.stored_height).await;
-    let node = fixture.archives[0].node.take().unwrap();
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || sender.send(node.run_until_signal()));
-    let error = await_with_timeout(receiver).await.unwrap().unwrap_err().to_string();
-    assert!(error.contains("recovery has discarded it"), "{error}");
+    fixture.wait_for_discard_error().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_archive_node_reports_the_discarded_blocks_of_its_open_window() {
+    let mut fixture =
+        Fixture::recover_without_archive(MAX_WINDOW_MS, |it| it.followed_height).await;
+    fixture.assert_discarded_blocks_are_reported().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_archive_node_reports_the_discarded_blocks_of_its_tail() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    fixture.lose_latest_blocks(|status| status.followed_height).await;
+    fixture.stop_archive(0);
+    let cluster = &mut fixture.cluster;
+    cluster.approve_and_install(0..4, &cluster.propose_from_reports(0..4));
+    cluster.start_nodes(0..VALIDATOR_COUNT).await;
+    fixture.start_archive(0);
+    fixture.assert_discarded_blocks_are_reported().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_keeps_the_blocks_of_a_stopped_archive_without_a_snapshot() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    fixture.start_archive(0);
+    let transfer = fixture.cluster.commit_transfers(1).await.remove(0);
+    let height = transfer.1.block.header.height;
+    fixture.wait_for_archive(0, |status| status.followed_height >= height).await;
+    // The chain is not idle, so only the stop stores a tail.
+    fixture.stop_archive(0);
+    let _ = fs::remove_dir_all(fixture.get_path("a/snapshots"));
+    assert!(fixture.recover_from_store().await >= height);
+    fixture.assert_found(&transfer).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_node_follows_a_recovery_whose_block_is_in_a_committed_window() {
+    let mut fixture = Fixture::start_with_archived_snapshot().await;
+    fixture.stop_archive(0);
+    let _ = fs::remove_dir_all(fixture.get_path("a/tails"));
+    let recovery_height = fixture.recover_from_store().await.add_blocks(1);
+    fixture.start_archive(0);
+    fixture.wait_for_copies(1).await;
+    let block = fixture.open_store(0).await.read_block(recovery_height).await.unwrap();
+    assert!(block.record.time_votes.recovery.is_some());
+    fixture.wait_for_archive(0, |status| status.failures.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_node_stops_if_its_last_block_is_below_a_recovery_and_not_its_ancestor() {
+    let mut fixture = Fixture::start(&["a"], 2000, false).await;
+    fixture.start_archive(0);
+    fixture.wait_for_copies(1).await;
+    fixture.stop_archive(0);
+    let _ = fs::remove_dir_all(fixture.get_path("a/tails"));
+    let height = fixture.recover_from_store().await;
+
+    // Another store ends with another certified block of that height and time.
+    let source = fixture.open_store(0).await;
+    let mut blocks = Vec::new();
+    for height in 1..=height.0 {
+        blocks.push(source.read_block(Height(height)).await.unwrap());
+    }
+    let mut last = CommittedBlock::clone(&blocks.pop().unwrap());
+    last.record.header.state_changes_hash = Digest::ZERO;
+    let (chain, header) = (&fixture.cluster.chain, last.record.header.clone());
+    let signers = (0..VALIDATOR_COUNT as u16).map(ValidatorIndex);
+    let mut signing_chain = chain.clone();
+    signing_chain.context =
+        source.get_configurations().find_header_context(&header).unwrap().clone();
+    let votes = signing_chain.sign_quorum(Phase::Commit, &header, View(1), signers).into();
+    last.record.proof = CommitProof { descendants: Vec::new(), votes };
+    let mut child = last.clone();
+    let child_header = &mut child.record.header;
+    (child_header.height, child_header.parent_hash) = (height.add_blocks(1), header.get_hash());
+    child_header.time_ms = header.time_ms.add_ms(2000);
+    blocks.extend([last.into(), child.into()]);
+    fixture.archives[0].config.store = "b".to_owned().into();
+    let store = fixture.archives[0].config.store.create_store(fixture.directory.path()).unwrap();
+    let archive = dalton_archive::Archive::open_or_create(store, chain.context.clone(), 2000);
+    let archive = archive.await.unwrap();
+    archive.store_configurations(source.get_configurations().get_proofs()).await.unwrap();
+    dalton_archive::testing::append_blocks(&archive, &blocks).await.unwrap();
+    assert_eq!(archive.get_last_header(), header);
+
+    fixture.start_archive(0);
+    fixture.wait_for_discard_error().await;
 }
