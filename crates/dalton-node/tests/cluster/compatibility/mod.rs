@@ -24,6 +24,9 @@ const RELEASE_0_1_0: &str = "0.1.0.tar.gz";
 const RELEASE_0_2_0: &str = "0.2.0.tar.xz";
 const RELEASE_0_3_0: &str = "0.3.0.tar.xz";
 const RELEASE_0_4_0: &str = "0.4.0.tar.xz";
+const RELEASE_0_5_0: &str = "0.5.0.tar.xz";
+/// Its validators abort at every start of that release.
+const RELEASE_0_5_0_ABORTED: &str = "0.5.0-aborted.tar.xz";
 
 struct Fixture {
     cluster: Cluster,
@@ -140,9 +143,13 @@ impl Fixture {
 
 #[test]
 fn released_certificates_and_public_files_load_and_verify() {
-    for (release, certificate_count) in
-        [(RELEASE_0_1_0, 10), (RELEASE_0_2_0, 26), (RELEASE_0_3_0, 23), (RELEASE_0_4_0, 31)]
-    {
+    for (release, certificate_count) in [
+        (RELEASE_0_1_0, 10),
+        (RELEASE_0_2_0, 26),
+        (RELEASE_0_3_0, 23),
+        (RELEASE_0_4_0, 31),
+        (RELEASE_0_5_0, 44),
+    ] {
         let fixture = Fixture::unpack(release);
         let (certificates, context) = (fixture.list_certificates(), &fixture.cluster.chain.context);
         assert_eq!(certificates.len(), certificate_count);
@@ -171,6 +178,7 @@ fn released_audit_files_verify() {
         (RELEASE_0_3_0, "first", 2, 51_000),
         (RELEASE_0_3_0, "missed", 1, 55_000),
         (RELEASE_0_4_0, "first", 2, 51_000),
+        (RELEASE_0_5_0, "first", 2, 51_000),
     ] {
         let fixture = Fixture::unpack(release);
         let bytes = fs::read(fixture.get_path(&format!("audits/{name}.bin"))).unwrap();
@@ -188,6 +196,7 @@ fn released_blocks_replay_to_the_same_headers_from_genesis_and_from_each_snapsho
         (RELEASE_0_2_0, 4, RulesVersion::V1),
         (RELEASE_0_3_0, 4, RulesVersion::V2),
         (RELEASE_0_4_0, 4, RulesVersion::V3),
+        (RELEASE_0_5_0, 4, RulesVersion::V4),
     ] {
         let fixture = Fixture::unpack(release);
         for index in 0..directory_count {
@@ -204,7 +213,7 @@ fn released_blocks_replay_to_the_same_headers_from_genesis_and_from_each_snapsho
 
 #[tokio::test]
 async fn a_released_archive_verifies() {
-    for release in [RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_0_4_0] {
+    for release in [RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_0_4_0, RELEASE_0_5_0] {
         let summary = Fixture::unpack(release).verify_archive().await;
         assert!(summary.block_count >= 300 && summary.snapshot_count > 0, "{summary:?}");
     }
