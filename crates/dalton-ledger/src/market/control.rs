@@ -6,7 +6,7 @@
 
 use dalton_types::{
     AuctionId, AuctionPhase, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, PublicKey, Roles,
-    SealingKey, Timestamp, TransactionResult, VoidReason,
+    RulesVersion, SealingKey, Timestamp, TransactionResult, VoidReason,
 };
 
 use super::MarketExecution;
@@ -43,7 +43,12 @@ impl MarketExecution<'_> {
         }
         check_auction_times(announced, &self.market, self.time_ms, summary.open_ms, cutoff_ms)?;
         let book = self.market.open_books.remove(&(summary.cutoff_ms, id));
-        self.move_cutoff(id, book.expect("the cutoff is not reached"), cutoff_ms, None);
+        self.move_cutoff(
+            id,
+            book.ok_or(TransactionResult::AuctionAlreadyCancelled)?,
+            cutoff_ms,
+            None,
+        );
         self.market.halt.release_cutoff(id);
         self.market.grace.record_postponement(id, summary.cutoff_ms);
         Ok(())
@@ -70,10 +75,14 @@ impl MarketExecution<'_> {
             return Err(TransactionResult::AuctionAlreadyCancelled);
         }
         let key = (auction.summary.cutoff_ms, id);
-        let is_held =
-            self.market.open_books.contains_key(&key) && self.market.halt.moves_cutoff(key);
+        let is_open = self.market.is_auction_open(&id);
+        let is_held = is_open && self.market.halt.moves_cutoff(key);
         if !is_held && key.0 < self.time_ms.add_ms(MIN_CUTOFF_NOTICE_MS) {
             return Err(TransactionResult::CutoffTooNear);
+        }
+        // A chain recovery also ends auctions before their cutoff.
+        if !is_open && self.rules_version >= RulesVersion::V5 {
+            return Err(TransactionResult::AuctionAlreadyCancelled);
         }
         Ok(())
     }
@@ -86,7 +95,10 @@ impl MarketExecution<'_> {
         balances: &mut Balances<'_>,
     ) {
         while let Some((id, ())) = self.market.cancelled_ids.pop_first() {
-            self.void_open_auction(id, VoidReason::Cancelled, parent_time_ms, balances);
+            // Rules version 4 also marks auctions that a chain recovery has voided.
+            if self.market.is_auction_open(&id) {
+                self.void_open_auction(id, VoidReason::Cancelled, parent_time_ms, balances);
+            }
         }
     }
 

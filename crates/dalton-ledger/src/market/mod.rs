@@ -164,6 +164,12 @@ impl Market {
         self.auctions.get(id).map(Arc::as_ref)
     }
 
+    /// A future cutoff does not imply this, because a voided auction keeps its cutoff.
+    fn is_auction_open(&self, id: &AuctionId) -> bool {
+        self.get_auction(id)
+            .is_some_and(|it| self.open_books.contains_key(&(it.summary.cutoff_ms, *id)))
+    }
+
     /// Returns the auctions in id order.
     pub fn iter_auctions(&self) -> impl Iterator<Item = &SealedAuction> {
         self.auctions.values().map(Arc::as_ref)

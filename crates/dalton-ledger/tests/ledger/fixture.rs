@@ -55,6 +55,7 @@ pub struct TestBlock {
     pub batches: Vec<CheckedBatch>,
     pub rules_version: RulesVersion,
     pub cutoff_close: Option<CutoffClose>,
+    pub recovery: Option<ChainRecovery>,
 }
 
 impl TestBlock {
@@ -71,6 +72,7 @@ impl TestBlock {
             batches: batches.into(),
             rules_version: RulesVersion::CURRENT,
             cutoff_close: None,
+            recovery: None,
         }
     }
 
@@ -105,10 +107,15 @@ impl TestBlock {
         ledger: &Ledger,
         ancestors: &[&Arc<Overlay>],
     ) -> (BlockOutput, Arc<Overlay>) {
-        let Self { height, time_ms, ref time_votes, ref batches, rules_version, cutoff_close } =
-            *self;
+        let Self {
+            height, time_ms, ref time_votes, ref batches, rules_version, cutoff_close, ..
+        } = *self;
         let input = BlockInput::new(height, time_ms, time_votes, batches);
-        ledger.execute_block(ancestors, &BlockInput { rules_version, cutoff_close, ..input })
+        let recovery = self.recovery.as_ref();
+        ledger.execute_block(
+            ancestors,
+            &BlockInput { rules_version, cutoff_close, recovery, ..input },
+        )
     }
 
     pub fn commit_to(&self, ledger: &mut Ledger) -> BlockOutput {

@@ -21,7 +21,7 @@ fn is_cancelled(harness: &Harness, id: AuctionId) -> bool {
     matches!(phase, AuctionPhase::Voided { reason: VoidReason::Cancelled, .. })
 }
 
-fn check_replay_with_snapshots(mut harness: Harness) {
+pub fn check_replay_with_snapshots(mut harness: Harness) {
     for _ in 0..SNAPSHOT_DISTANCE_BLOCKS + SNAPSHOT_INTERVAL_BLOCKS {
         harness.commit_after(INTERVAL_MS);
     }
@@ -60,20 +60,7 @@ fn a_chain_recovery_voids_and_refunds_only_the_auctions_of_a_lost_key() {
         harness.queue_bid(open_id, 2, 0, 5000, 100);
         harness.commit_after(1);
 
-        let block = harness.fixture.create_child(harness.fixture.get_time_after(1), &[]);
-        let recovery = ChainRecovery {
-            time_ms: block.time_ms,
-            reporters: Vec::new(),
-            discarded_height: None,
-            lost_sealing_keys: Vec::from_iter(
-                is_lost.then(|| harness.get_auction(open_id).sealing_key),
-            ),
-        };
-        let (votes, ledger) = (recovery.into(), &mut harness.fixture.ledger);
-        let input =
-            BlockInput::from_votes(ledger.get_context(), block.height, block.time_ms, &votes, &[]);
-        let (_, overlay) = ledger.execute_block(&[], &input);
-        ledger.commit_block(overlay);
+        harness.commit_recovery(Vec::from_iter(is_lost.then_some(harness.sealing_key.key)));
         for id in [closed_id, open_id] {
             let phase = harness.get_auction(id).phase;
             let is_voided =

@@ -40,10 +40,10 @@ impl Harness {
     }
 
     pub fn with_rules(rules_version: RulesVersion) -> Self {
-        if rules_version >= RulesVersion::V4 {
-            return Self::with_controls();
-        }
         let mut harness = Self::without_sealing_key();
+        if rules_version >= RulesVersion::V4 {
+            harness.fixture = Fixture::with_controls();
+        }
         harness.fixture.rules_version = rules_version;
         harness.generate_sealing_key()
     }
@@ -229,6 +229,17 @@ impl Harness {
             supply_cents.into()
         );
         entries
+    }
+
+    pub fn commit_recovery(&mut self, lost_sealing_keys: Vec<SealingKey>) {
+        let time_ms = self.fixture.get_time_after(1);
+        let (reporters, discarded_height) = (Vec::new(), None);
+        let recovery = ChainRecovery { time_ms, reporters, discarded_height, lost_sealing_keys };
+        let block = self.fixture.create_child(time_ms, &[]);
+        let block = TestBlock { recovery: Some(recovery), batches: Vec::new(), ..block };
+        let output = block.commit_to(&mut self.fixture.ledger);
+        self.check_booked_balances(&[], &output);
+        self.blocks.push((block, output));
     }
 
     fn check_booked_balances(&mut self, transactions: &[Transaction], output: &BlockOutput) {
