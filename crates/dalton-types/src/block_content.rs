@@ -234,8 +234,9 @@ pub fn verify_block_time(
 fn is_auction_event(id: AuctionId, transaction: &Transaction, result: TransactionResult) -> bool {
     match transaction.get_body().operation {
         Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
-            // A bid can precede the auction's creation in one block.
-            auction_id == id && result != TransactionResult::UnknownAuction
+            // Neither reaches the auction. A bid can precede the auction's creation in one block.
+            use TransactionResult::{ProposalAlreadyExecuted, UnknownAuction};
+            auction_id == id && !matches!(result, UnknownAuction | ProposalAlreadyExecuted)
         }
         _ => false,
     }

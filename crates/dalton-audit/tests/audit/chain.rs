@@ -65,6 +65,17 @@ impl AuctionChain {
         self.add_transaction(|chain| &chain.account_keys[account], operation)
     }
 
+    /// Adds two transactions that execute one proposal.
+    pub fn add_repeated_proposal(&mut self, account: usize, operation: Operation) {
+        let (key, time_ms) = (&self.chain.account_keys[account], self.ledger.get_time_ms());
+        let (chain_id, expiry_ms) = (self.chain.context.chain_id, time_ms.add_ms(600_000));
+        let (account, nonce) = (key.get_public_key(), Nonce([7; 16]));
+        let proposal = OperationProposal { chain_id, account, nonce, expiry_ms, operation };
+        for time_ms in [time_ms, time_ms.add_ms(PROPOSAL_EXPIRY_STEP_MS)] {
+            self.pending.push(proposal.create_transaction(&[proposal.sign_approval(key)], time_ms));
+        }
+    }
+
     /// Each bid is its id, version, lot count and rate.
     pub fn add_bids(&mut self, bidder: usize, bids: &[(u32, u32, u64, i32)]) {
         let (key, auction_id) = (&self.chain.account_keys[bidder], self.auction_id);

@@ -125,6 +125,22 @@ fn a_voided_auction_has_a_complete_book_and_no_opened_bid() {
 }
 
 #[test]
+fn a_repeated_proposal_is_no_event_of_its_auction() {
+    let mut chain = AuctionChain::new(4, 1, 10, 3000);
+    let withdrawal = Operation::WithdrawBid { auction_id: chain.auction_id, bid_id: 0, version: 2 };
+    chain.add_repeated_proposal(1, withdrawal);
+    chain.add_bids(1, &[(0, 1, 6, 42_000)]);
+    chain.commit_block();
+    let results = &chain.blocks.last().unwrap().record.results;
+    assert_eq!(results[1], Some(TransactionResult::ProposalAlreadyExecuted));
+    chain.pass_cutoff();
+    chain.add_opening_key();
+    let audit = chain.export_audit_file().verify(chain.chain.context.clone()).unwrap();
+    assert_eq!(audit.book.len(), 2);
+    assert_eq!(audit.book[1].outcome.status, EventStatus::StaleVersion);
+}
+
+#[test]
 fn refused_bids_are_hashes_and_their_number_is_bounded() {
     let mut chain = AuctionChain::new(4, 1, 10, 3000);
     let auction_id = chain.auction_id;
