@@ -66,7 +66,8 @@ pub(crate) fn execute_block(
 
     let mut balances = Balances::new(&state.accounts, ancestors);
     let mut market = MarketExecution::begin_block(parent, context, input, &mut balances);
-    let registry = RegistryExecution::begin_block(parent, input.time_ms, &mut market);
+    let registry =
+        RegistryExecution::begin_block(parent, input.rules_version, input.time_ms, &mut market);
     let market_changes = balances.list_changes();
 
     let transactions: Vec<&Transaction> = iter_transactions(input.batches).collect();

@@ -16,9 +16,9 @@ use crate::market::{
     BidSigners, Collection, DeferredBooks, Extension, Grace, Halt, KeySource, Market,
     ReceiptAmounts, References, Timeline,
 };
-use crate::money::Money;
+use crate::money::{Money, Payments};
 use crate::penalties::{AccusationHistory, DriftStarts};
-use crate::registry::Registry;
+use crate::registry::{Registry, RemovedKeys};
 use crate::state::Head;
 use crate::unusable_keys::UnusableKeys;
 
@@ -163,15 +163,23 @@ impl Version5Sections {
 
 /// The state that only rules version 5 has. The other encodings skip it.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Version6Sections {}
+pub(crate) struct Version6Sections {
+    removed_keys: RemovedKeys,
+    payments: Payments,
+}
 
 impl Version6Sections {
-    pub fn from_head(_head: &Head) -> Self {
-        Self {}
+    pub fn from_head(head: &Head) -> Self {
+        Self {
+            removed_keys: head.registry.removed_keys.clone(),
+            payments: head.money.payments.clone(),
+        }
     }
 
     pub fn move_into_head(self, head: &mut Head) {
         head.rules_version = RulesVersion::V5;
+        head.registry.removed_keys = self.removed_keys;
+        head.money.payments = self.payments;
     }
 }
 

@@ -99,6 +99,11 @@ pub enum AuthorityError {
     ProposalExpiryTooFar,
     #[error("the account has reached its limit on executed proposals that have not expired")]
     TooManyProposals,
+    #[error(
+        "an approver's key was removed and added again, so it approves only proposals that expire \
+         over 24 h and 2 min after the removal"
+    )]
+    ApproverRemoved,
 }
 
 impl AccountProfile {

@@ -34,3 +34,12 @@ pub fn check_payment_reference(reference: &str) -> Result<(), Refusal> {
         ),
     })
 }
+
+/// Returns the form in which references are compared: in upper case, and a number without the leading
+/// zeros that a spreadsheet drops.
+pub fn normalize_payment_reference(reference: &str) -> String {
+    match reference.bytes().all(|byte| byte.is_ascii_digit()) {
+        true => format!("{:0>1}", reference.trim_start_matches('0')),
+        false => reference.to_ascii_uppercase(),
+    }
+}

@@ -495,7 +495,8 @@ pub enum TransactionResult {
     LastOperator,
     AccountNotFrozen,
     RecoveryPending,
-    /// An earlier issue or redemption has this reference.
+    /// An earlier issue or redemption has this reference, account and amount. Rules version 4
+    /// compares only the reference.
     PaymentAlreadyApplied,
     MarketHalted,
     MarketNotHalted,
@@ -506,6 +507,8 @@ pub enum TransactionResult {
     InvalidRefinancing,
     /// Less than [`crate::ValidatorSet::get_upgrade_stake`] has staged the update's release.
     ReleaseNotStaged,
+    /// Another issue or redemption has this reference, or one under rules version 4 does.
+    ReferenceInUse,
 }
 
 impl TransactionResult {

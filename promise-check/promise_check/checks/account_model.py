@@ -40,6 +40,8 @@ class Profile:
     name: bytes = b""
     threshold: int = 1
     is_frozen: bool = False
+    # If added again, these approve no proposal of the workload, whose lifetimes are short.
+    removed_keys: set[bytes] = field(default_factory=set)
 
     def list_owners(self) -> set[bytes]:
         return {public_key for public_key, key in self.keys.items() if not key.scopes}
@@ -48,6 +50,8 @@ class Profile:
         """`auctioneer` is that of a bid. No scoped key of the workload manages an auction."""
         signers, operation = transaction.signers, transaction.operation
         if self.is_frozen and not isinstance(operation, Repayment):
+            return False
+        if transaction.proposal and signers & self.removed_keys:
             return False
         if signers <= self.list_owners():
             return len(signers) >= self.threshold
@@ -85,8 +89,10 @@ class Profile:
                 self.keys[key] = Key(scopes)
             case KeyRotation(old_key, new_key):
                 self.keys[new_key] = self.keys.pop(old_key)
+                self.removed_keys.add(old_key)
             case KeyRemoval(key) if len(self.list_owners() - {key}) >= self.threshold:
                 del self.keys[key]
+                self.removed_keys.add(key)
             case Threshold(threshold) if 1 <= threshold <= len(self.list_owners()):
                 self.threshold = threshold
             case _:
@@ -127,6 +133,7 @@ class AccountModel:
         accounts = [item for item, (due_ms, _) in self.recoveries.items() if due_ms <= time_ms]
         for account in accounts:
             profile = self.get_profile(account)
+            profile.removed_keys.update(profile.keys)
             profile.keys, profile.threshold = {self.recoveries.pop(account)[1]: Key()}, 1
             self.record_profile(account, time_ms)
         return accounts

@@ -58,7 +58,8 @@ class LedgerModel:
         self.evidence = evidence
         self.balances: dict[bytes, int] = {}
         self.funded_cents = self.issued_cents = self.redeemed_cents = 0
-        self.references: set[bytes] = set()
+        # By reference, whether it is an issue, the account and the amount.
+        self.payments: dict[bytes, tuple[bool, bytes, int]] = {}
         self.revocations: dict[int, list[Revocation]] = defaultdict(list)
         # The issued and the redeemed cents.
         self.supply_by_height: dict[int, tuple[int, int]] = {}
@@ -136,8 +137,11 @@ class LedgerModel:
         cents, reference = operation.amount_cents, operation.reference.lower()
         if self.accounts.get_profile(sender).lacks_role(Roles.ISSUER, certified_result):
             return Result.MISSING_ROLE
-        if reference in self.references:
-            return Result.PAYMENT_ALREADY_APPLIED
+        reference = reference.lstrip(b"0") if reference.isdigit() else reference
+        account = operation.recipient if isinstance(operation, Issue) else sender
+        payment = (isinstance(operation, Issue), account, cents)
+        if earlier := self.payments.get(reference):
+            return Result.PAYMENT_ALREADY_APPLIED if earlier == payment else Result.REFERENCE_IN_USE
         if isinstance(operation, Issue):
             self.balances[operation.recipient] += cents
             self.issued_cents += cents
@@ -146,7 +150,7 @@ class LedgerModel:
         else:
             self.balances[sender] -= cents
             self.redeemed_cents += cents
-        self.references.add(reference)
+        self.payments[reference] = payment
         return Result.APPLIED
 
     def execute_transaction(

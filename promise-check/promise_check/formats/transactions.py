@@ -65,6 +65,7 @@ class Result(IntEnum):
     MARKET_NOT_HALTED = 50
     AUCTION_ALREADY_CREATED = 51
     INVALID_REFINANCING = 52
+    REFERENCE_IN_USE = 54
 
 
 class Refusal(IntEnum):

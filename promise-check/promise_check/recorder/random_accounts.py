@@ -151,13 +151,16 @@ class AccountHistory:
         if isinstance(operation, Bid):
             operation = self.seal_bid(sender, operation, self.random.choice(auctions))
         signers = self.choose_signers(sender, operation)
-        self.predict_effect(Transaction(b"", sender, operation, frozenset(signers)), time_ms)
+        transaction = Transaction(b"", sender, operation, frozenset(signers))
         keys = [self.private_keys[key] for key in signers]
         if signers == [sender] and self.choose_flag(0.5):
+            self.predict_effect(transaction, time_ms)
             return [self.operator.sign_operation(operation, LIFETIME_MS, keys[0])]
         expiries_ms, proposal_ms = [int(get_time_ms()) + LIFETIME_MS], None
         if self.choose_flag(0.15):
             expiries_ms.append(proposal_ms := expiries_ms[0] + PROPOSAL_EXPIRY_STEP_MS)
+            transaction = replace(transaction, proposal=b"any")
+        self.predict_effect(transaction, time_ms)
         prefix = self.operator.chain_id + sender + os.urandom(16)
         suffix = encode_operation(operation)
         return [

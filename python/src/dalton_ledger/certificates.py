@@ -62,6 +62,7 @@ TransactionResult = Literal[
     "auction_already_created",
     "invalid_refinancing",
     "release_not_staged",
+    "reference_in_use",
 ]
 
 

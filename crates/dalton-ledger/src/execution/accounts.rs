@@ -8,6 +8,7 @@ use dalton_types::{
 use super::BlockState;
 use crate::accounts::{Handle, WorkingAccount};
 use crate::market::Party;
+use crate::money::Payment;
 
 fn require_role(has_role: bool) -> Result<(), TransactionResult> {
     has_role.then_some(()).ok_or(TransactionResult::MissingRole)
@@ -30,6 +31,7 @@ impl BlockState<'_> {
         let authority = registry.check_authority(
             transaction,
             (account.index, account.roles),
+            self.rules_version,
             time_ms,
             announced,
             market,
@@ -85,6 +87,7 @@ impl BlockState<'_> {
         let controls =
             context.parameters.operator_controls.ok_or(TransactionResult::ControlsNotEnabled);
         let controlled = require_role(sender_roles.operator).and(controls).and(named);
+        let rules_version = self.rules_version;
         let Self { registry, market, money, accounts, .. } = self;
         match body.operation {
             Operation::AddKey { ref key } => registry.add_key(own, key),
@@ -112,18 +115,25 @@ impl BlockState<'_> {
                 let delay_ms = require_role(sender_roles.recovery).and(controls)?.recovery_delay_ms;
                 registry.start_recovery(named?.0, public_key, delay_ms)
             }
-            Operation::IssueMoney { amount_cents, ref reference, .. } => {
+            Operation::IssueMoney { recipient: account, amount_cents, ref reference } => {
                 require_role(sender_roles.issuer)?;
                 named.map_err(|_| TransactionResult::UnknownRecipient)?;
-                money.record_issue(amount_cents, reference)?;
+                let is_issue = true;
+                money.record_issue(Payment {
+                    rules_version,
+                    reference,
+                    is_issue,
+                    account,
+                    amount_cents,
+                })?;
                 accounts.deposit_funds(target, amount_cents);
                 Ok(())
             }
             Operation::RedeemMoney { amount_cents, ref reference } => {
                 require_role(sender_roles.issuer)?;
-                money.record_redemption(amount_cents, reference, || {
-                    accounts.withdraw_funds(sender, amount_cents)
-                })
+                let (is_issue, account) = (false, own.key);
+                let payment = Payment { rules_version, reference, is_issue, account, amount_cents };
+                money.record_redemption(payment, || accounts.withdraw_funds(sender, amount_cents))
             }
             _ => Err(TransactionResult::MissingRole),
         }

@@ -1,7 +1,8 @@
 //! Queries of accounts' keys and roles, and of the money supply.
 
 use dalton_types::{
-    AccountProfile, BookedBalance, Height, MoneySupply, PublicKey, Refusal, Roles, Transaction,
+    AccountProfile, BookedBalance, Height, MoneySupply, PublicKey, Refusal, Roles, RulesVersion,
+    Transaction,
 };
 
 use super::Ledger;
@@ -28,6 +29,7 @@ impl Ledger {
         let authority = head.registry.check_authority(
             transaction,
             sender,
+            RulesVersion::CURRENT,
             head.time_ms,
             &head.auctions,
             &head.market,

@@ -1,8 +1,8 @@
 //! Decides whether a transaction's signers may act for its sender.
 
 use dalton_types::{
-    AuctionId, AuthorityError, Operation, PublicKey, Roles, Scopes, TRANSACTION_VERSION, Timestamp,
-    Transaction, TransactionResult,
+    AuctionId, AuthorityError, Operation, PublicKey, Roles, RulesVersion, Scopes,
+    TRANSACTION_VERSION, Timestamp, Transaction, TransactionResult,
 };
 
 use super::proposals::ProposalId;
@@ -33,6 +33,7 @@ impl Registry {
         &self,
         transaction: &Transaction,
         (index, registered_roles): (u32, Roles),
+        rules_version: RulesVersion,
         time_ms: Timestamp,
         announced: &Auctions,
         market: &Market,
@@ -53,7 +54,14 @@ impl Registry {
                 let sender = Party { key: body.sender, index };
                 // A stolen key could use up the proposals that the owners need to remove it.
                 if authority.proposal.is_some()
-                    || !is_in_scope(scopes, sender, &body.operation, announced, market)
+                    || !is_in_scope(
+                        scopes,
+                        sender,
+                        &body.operation,
+                        rules_version,
+                        announced,
+                        market,
+                    )
                 {
                     return Err(AuthorityError::OutOfScope);
                 }
@@ -69,6 +77,9 @@ impl Registry {
             return Err(AuthorityError::UnknownKey);
         }
         if let Some(proposal) = authority.proposal {
+            for key in transaction.iter_signers() {
+                self.removed_keys.check_approver(index, key, proposal.0)?;
+            }
             self.proposals.check_room(proposal, index, time_ms)?;
         }
         Ok(authority)
@@ -107,6 +118,7 @@ fn is_in_scope(
     scopes: &Scopes,
     sender: Party,
     operation: &Operation,
+    rules_version: RulesVersion,
     announced: &Auctions,
     market: &Market,
 ) -> bool {
@@ -115,6 +127,9 @@ fn is_in_scope(
         sealed.or_else(|| announced.get_summary(id)).map(|summary| summary.auctioneer)
     };
     let permits_all = scopes.counterparties.is_empty();
+    let permits_terms =
+        |terms| permits_all || market.admits_only(sender, terms, &scopes.counterparties);
+    let limits_only_creation = rules_version < RulesVersion::V5;
     match operation {
         Operation::Transfer { recipient, .. } => {
             scopes.daily_transfer_limit_cents.is_some() && scopes.permits_counterparty(recipient)
@@ -124,14 +139,17 @@ fn is_in_scope(
             scopes.bid && (permits_all || find_auctioneer(auction_id).is_some_and(is_listed))
         }
         Operation::RepayLoan { .. } => scopes.repay,
-        Operation::AnnounceAuction { .. } => scopes.auction,
-        Operation::CreateAuction { terms, .. } => {
-            scopes.auction
-                && (permits_all || market.admits_only(sender, terms, &scopes.counterparties))
+        // Every account can bid in an announced auction.
+        Operation::AnnounceAuction { .. } => {
+            scopes.auction && (permits_all || limits_only_creation)
         }
+        Operation::CreateAuction { terms, .. } => scopes.auction && permits_terms(terms),
         // An operator's power over the auctions of others stays with its owners.
         Operation::CancelAuction { auction_id } | Operation::PostponeAuction { auction_id, .. } => {
-            scopes.auction && find_auctioneer(auction_id).is_none_or(|key| key == sender.key)
+            scopes.auction
+                && find_auctioneer(auction_id).is_none_or(|key| key == sender.key)
+                && (limits_only_creation
+                    || market.get_auction(auction_id).is_none_or(|it| permits_terms(&it.terms)))
         }
         _ => false,
     }

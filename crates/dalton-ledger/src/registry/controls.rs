@@ -106,10 +106,14 @@ impl RegistryExecution<'_> {
             let record = self.edit_record(Party { key, index });
             if let Some(PendingRecovery { public_key, .. }) = record.profile.pending_recovery.take()
             {
-                record.profile.keys = vec![AccountKey { public_key, scopes: None }];
+                let new_keys = vec![AccountKey { public_key, scopes: None }];
+                let old_keys = std::mem::replace(&mut record.profile.keys, new_keys);
                 record.profile.threshold = 1;
                 record.added_key_count = DailyTotal::default();
                 record.transferred_cents = BTreeMap::new();
+                for old_key in old_keys {
+                    self.void_approvals(Party { key, index }, old_key.public_key);
+                }
                 market.revoke_frozen_bids(Party { key, index });
             }
         }

@@ -43,6 +43,7 @@ impl RegistryExecution<'_> {
         }
         profile.keys.retain(|key| key.public_key != public_key);
         transferred_cents.remove(&public_key);
+        self.void_approvals(account, public_key);
         market.revoke_key_bids(account, public_key);
         Ok(())
     }

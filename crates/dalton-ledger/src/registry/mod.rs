@@ -7,15 +7,17 @@ mod authority;
 mod controls;
 mod keys;
 mod proposals;
+mod removed_keys;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{AccountProfile, PublicKey, Roles, Timestamp, encode};
+use dalton_types::{AccountProfile, PublicKey, Roles, RulesVersion, Timestamp, encode};
 
 pub use self::keys::MAX_KEY_ADDITIONS_PER_DAY;
 use self::proposals::ExecutedProposals;
+pub(crate) use self::removed_keys::RemovedKeys;
 use crate::accounts::Accounts;
 use crate::collections::{IndexSet, PersistentMap};
 use crate::market::{MarketExecution, Party};
@@ -37,6 +39,9 @@ pub(crate) struct Registry {
     /// The operators that are not frozen.
     #[borsh(skip)]
     active_operators: PersistentMap<PublicKey, ()>,
+    /// In [`crate::sections::Version6Sections`].
+    #[borsh(skip)]
+    pub removed_keys: RemovedKeys,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -119,6 +124,7 @@ impl Registry {
 /// The registry while one block executes.
 pub(crate) struct RegistryExecution<'a> {
     pub registry: Registry,
+    rules_version: RulesVersion,
     time_ms: Timestamp,
     unusable_keys: &'a UnusableKeys,
     changed_indexes: BTreeSet<u32>,
@@ -128,11 +134,13 @@ impl<'a> RegistryExecution<'a> {
     /// `market` must have applied the block's cutoffs.
     pub fn begin_block(
         parent: &'a Head,
+        rules_version: RulesVersion,
         time_ms: Timestamp,
         market: &mut MarketExecution<'_>,
     ) -> Self {
         let mut execution = Self {
             registry: parent.registry.clone(),
+            rules_version,
             time_ms,
             unusable_keys: &parent.unusable_keys,
             changed_indexes: BTreeSet::new(),
@@ -146,12 +154,21 @@ impl<'a> RegistryExecution<'a> {
     pub fn end_block(self, changes: &mut Vec<u8>) -> Registry {
         for index in self.changed_indexes {
             changes.extend(encode(&("account", index, &self.registry.records[&index])));
+            for entry in self.registry.removed_keys.list_entries(index) {
+                changes.extend(encode(&("removed key", index, entry)));
+            }
         }
         self.registry
     }
 
     pub fn set_name(&mut self, account: Party, name: &str) {
         self.insert_record(account).profile.name = name.to_owned();
+    }
+
+    fn void_approvals(&mut self, account: Party, key: PublicKey) {
+        if self.rules_version >= RulesVersion::V5 {
+            self.registry.removed_keys.record_removal(account.index, key, self.time_ms);
+        }
     }
 
     fn edit_record(&mut self, account: Party) -> &mut Record {

@@ -15,6 +15,12 @@ const REMOVALS_PER_BLOCK: usize = 1024;
 /// A proposal's expiry and digest.
 pub(super) type ProposalId = (Timestamp, Digest);
 
+/// Returns the latest expiry of a proposal that is valid at `time_ms`. The margin covers a proposer's
+/// clock that is ahead of the last block's time.
+pub(super) fn get_last_expiry_ms(time_ms: Timestamp) -> Timestamp {
+    time_ms.add_ms(MAX_PROPOSAL_LIFETIME_MS + MAX_EXPIRY_MS)
+}
+
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct ExecutedProposals {
     account_indexes: PersistentMap<ProposalId, u32>,
@@ -29,8 +35,7 @@ impl ExecutedProposals {
         account: u32,
         time_ms: Timestamp,
     ) -> Result<(), AuthorityError> {
-        // The margin covers a proposer's clock that is ahead of the last block's time.
-        if id.0 > time_ms.add_ms(MAX_PROPOSAL_LIFETIME_MS + MAX_EXPIRY_MS) {
+        if id.0 > get_last_expiry_ms(time_ms) {
             return Err(AuthorityError::ProposalExpiryTooFar);
         }
         let has_shared_room = self.account_indexes.len() < MAX_SHARED_COUNT;

@@ -148,7 +148,9 @@ pub fn format_result(result: TransactionResult) -> String {
         AuctionAlreadyCreated => "an earlier auction of the sender has this reference",
         ReleaseNotStaged => "too little stake has staged the release; see `dalton validator list`",
         InvalidRefinancing => "the sender must borrow in both auctions, with the same bidder list",
-        AuctionAlreadyCancelled => "an earlier transaction has cancelled the auction",
+        AuctionAlreadyCancelled => {
+            "an earlier transaction or a chain recovery has voided the auction"
+        }
         ControlsNotEnabled => {
             "the validators have not approved these powers; see `validator propose --operator-controls`"
         }
@@ -165,7 +167,11 @@ pub fn format_result(result: TransactionResult) -> String {
         RecoveryPending => {
             "the account still has its old keys; wait for the recovery, or add --cancel-recovery"
         }
-        PaymentAlreadyApplied => "an earlier issue or redemption has this reference",
+        PaymentAlreadyApplied => "an earlier transaction has made this payment",
+        ReferenceInUse => {
+            "a payment with another account or amount has this reference, or one from before \
+             release 0.6.0 does; look it up in the issuer's statement"
+        }
         MissingReserveRate => "the auction needs --reserve-rate or --no-reserve-rate",
         InvalidAuctionAmounts => "the offering is not a positive multiple of the lot",
         AuctionTermOutOfRange => "a term of the auction is outside its documented range",

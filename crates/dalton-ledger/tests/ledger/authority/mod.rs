@@ -128,6 +128,66 @@ fn a_scoped_key_cannot_use_up_the_proposals_that_would_remove_it() {
 }
 
 #[test]
+fn a_key_that_is_added_again_approves_only_proposals_from_after_its_removal() {
+    for rules_version in [RulesVersion::V4, RulesVersion::CURRENT] {
+        let mut fixture = Fixture::new();
+        fixture.rules_version = rules_version;
+        let chain_id = fixture.chain.context.chain_id;
+        let create_proposal = |fixture: &Fixture| {
+            let expiry_ms = fixture.get_time_after(model::DAY_MS);
+            OperationProposal::new(chain_id, get_key(1), expiry_ms, create_transfer(2, 1))
+        };
+        fixture.commit_operation(1, add_key(11, None));
+        let earlier = create_proposal(&fixture);
+        let changes = [remove_key(11), add_key(11, None)];
+        fixture.commit_operations(fixture.get_time_after(1), 1, changes);
+        for _ in 0..SNAPSHOT_INTERVAL_BLOCKS {
+            fixture.commit_transactions(fixture.get_time_after(MAX_EXPIRY_MS / 4), &[]);
+            fixture.reload_from_snapshot();
+        }
+        let (later, time_ms) = (create_proposal(&fixture), fixture.get_time_after(1));
+        let transactions = [earlier, later]
+            .map(|it| it.create_transaction(&create_signatures([get_key(11)]), time_ms));
+        let expected = [(rules_version == RulesVersion::V4).then_some(Applied), Some(Applied)];
+        assert_eq!(fixture.commit_transactions(time_ms, &transactions), expected);
+    }
+}
+
+#[test]
+fn a_used_reference_reports_an_applied_payment_only_for_the_same_account_and_amount() {
+    let mut fixture = Fixture::with_controls();
+    let create_issue = |reference: &str, recipient, amount_cents| Operation::IssueMoney {
+        recipient: get_key(recipient),
+        amount_cents,
+        reference: reference.into(),
+    };
+    let redemption = Operation::RedeemMoney { amount_cents: 5, reference: "own".into() };
+    let (earlier_rules, current_rules) = (RulesVersion::V4, RulesVersion::CURRENT);
+    for (rules_version, operation, expected) in [
+        (earlier_rules, create_issue("017", 1, 5), Applied),
+        (earlier_rules, create_issue("17", 1, 5), Applied),
+        (earlier_rules, create_issue("017", 2, 6), PaymentAlreadyApplied),
+        (current_rules, create_issue("017", 1, 5), ReferenceInUse),
+        (current_rules, create_issue("0017", 1, 5), ReferenceInUse),
+        (current_rules, create_issue("0018", 1, 5), Applied),
+        (current_rules, create_issue("18", 1, 5), PaymentAlreadyApplied),
+        (current_rules, create_issue("0018", 2, 5), ReferenceInUse),
+        (current_rules, create_issue("0018", 1, 6), ReferenceInUse),
+        (current_rules, create_issue("own", 0, 5), Applied),
+        (current_rules, create_issue("OWN", 0, 5), PaymentAlreadyApplied),
+        (current_rules, redemption, ReferenceInUse),
+    ] {
+        fixture.rules_version = rules_version;
+        assert_eq!(
+            fixture.commit_operation(0, operation.clone()).result,
+            expected,
+            "{operation:?}"
+        );
+        fixture.reload_from_snapshot();
+    }
+}
+
+#[test]
 fn an_auditor_reads_other_accounts_only_with_an_owner_key_or_the_scope_read() {
     let mut fixture = Fixture::with_controls();
     fixture.commit_operation(0, create_registration(4, Roles { auditor: true, ..Roles::NONE }));

@@ -19,6 +19,8 @@ pub struct ModelAccount {
     pub recovery: Option<PendingRecovery>,
     /// By key and day.
     transferred_cents: BTreeMap<(PublicKey, u64), u64>,
+    /// Every removal of a key, with its time.
+    removals: Vec<(PublicKey, Timestamp)>,
 }
 
 #[derive(Clone, Default)]
@@ -27,7 +29,8 @@ pub struct Model {
     pub issued_cents: u128,
     pub redeemed_cents: u128,
     pub genesis_cents: u128,
-    references: BTreeSet<String>,
+    /// By reference: whether it is an issue, the account and the amount.
+    payments: BTreeMap<String, (bool, PublicKey, u64)>,
     time_ms: Timestamp,
 }
 
@@ -40,6 +43,18 @@ pub struct Executions {
 
 fn require(condition: bool, failure: TransactionResult) -> Result<(), TransactionResult> {
     condition.then_some(()).ok_or(failure)
+}
+
+fn insert_payment<T: Copy + PartialEq>(
+    payments: &mut BTreeMap<String, T>,
+    reference: &str,
+    payment: T,
+) -> Result<(), TransactionResult> {
+    match payments.insert(reference.to_lowercase(), payment) {
+        None => Ok(()),
+        Some(earlier) if earlier == payment => Err(PaymentAlreadyApplied),
+        Some(_) => Err(ReferenceInUse),
+    }
 }
 
 impl Model {
@@ -61,6 +76,7 @@ impl Model {
         self.time_ms = time_ms;
         for account in self.accounts.values_mut() {
             if let Some(recovery) = account.recovery.take_if(|it| it.effective_ms <= time_ms) {
+                account.removals.extend(account.keys.keys().map(|&key| (key, time_ms)));
                 (account.keys, account.threshold) = ([(recovery.public_key, None)].into(), 1);
                 account.transferred_cents.clear();
             }
@@ -82,7 +98,15 @@ impl Model {
             _ => keys.len() >= account.threshold && keys.iter().all(|key| *key == Some(&None)),
         };
         let last_expiry_ms = self.time_ms.add_ms(DAY_MS + MAX_EXPIRY_MS);
+        // A proposal is valid for a day, so one with this expiry could have existed at the removal.
+        let has_void_approval = transaction.find_proposal().is_some_and(|(expiry_ms, _)| {
+            account.removals.iter().any(|&(key, removed_ms)| {
+                transaction.iter_signers().any(|signer| signer == key)
+                    && expiry_ms <= removed_ms.add_ms(DAY_MS + MAX_EXPIRY_MS)
+            })
+        });
         is_signed
+            && !has_void_approval
             && (!account.is_frozen || matches!(operation, Operation::RepayLoan { .. }))
             && transaction.find_proposal().is_none_or(|(expiry_ms, _)| expiry_ms <= last_expiry_ms)
     }
@@ -150,10 +174,12 @@ impl Model {
             }
             Operation::RemoveKey { public_key } => {
                 own.keys.remove(public_key).ok_or(UnknownKey)?;
+                own.removals.push((*public_key, self.time_ms));
                 own.transferred_cents.remove(&(*public_key, day));
             }
             Operation::RotateKey { old_key, new_key } => {
                 let scopes = own.keys.remove(old_key).ok_or(UnknownKey)?;
+                own.removals.push((*old_key, self.time_ms));
                 require(
                     old_key != new_key && own.keys.insert(*new_key, scopes).is_none(),
                     KeyExists,
@@ -183,8 +209,9 @@ impl Model {
             }
             Operation::IssueMoney { recipient, amount_cents, reference } => {
                 require(issuer, MissingRole)?;
+                let payment = (true, *recipient, *amount_cents);
                 let recipient = self.accounts.get_mut(recipient).ok_or(UnknownRecipient)?;
-                require(self.references.insert(reference.to_lowercase()), PaymentAlreadyApplied)?;
+                insert_payment(&mut self.payments, reference, payment)?;
                 self.issued_cents += u128::from(*amount_cents);
                 require(
                     self.genesis_cents + self.issued_cents - self.redeemed_cents <= u64::MAX.into(),
@@ -194,7 +221,7 @@ impl Model {
             }
             Operation::RedeemMoney { amount_cents, reference } => {
                 require(issuer, MissingRole)?;
-                require(self.references.insert(reference.to_lowercase()), PaymentAlreadyApplied)?;
+                insert_payment(&mut self.payments, reference, (false, *sender, *amount_cents))?;
                 own.balance_cents =
                     own.balance_cents.checked_sub(*amount_cents).ok_or(InsufficientFunds)?;
                 self.redeemed_cents += u128::from(*amount_cents);

@@ -181,7 +181,7 @@ fn scoped_keys_deal_only_with_their_counterparties() {
         (bidding_key, create_transfer(AUCTIONEER, 0), false),
         (auction_key, listed.clone(), true),
         (auction_key, unlisted, false),
-        (auction_key, Operation::CancelAuction { auction_id: own_id }, true),
+        (auction_key, Operation::CancelAuction { auction_id: own_id }, false),
         (auction_key, Operation::CancelAuction { auction_id: other_id }, false),
         (auction_key, Operation::SetCreditLimits { bidder_list: 0, limits: Vec::new() }, false),
         (auction_key, create_bid(other_id, 0, 1), false),

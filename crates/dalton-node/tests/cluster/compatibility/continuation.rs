@@ -1,5 +1,6 @@
 //! Released chains continue under the current rules.
 
+use dalton_client::approvals::OperationFile;
 use dalton_client::protocol::{ARCHIVE_INDEX, Hello};
 use dalton_client::tls::ServerTls;
 use dalton_client::{Bid, Client, ClientConfig, seal_bids};
@@ -305,6 +306,60 @@ async fn a_chain_of_release_0_4_0_continues_with_its_sealed_bids_loans_and_archi
     fixture.assert_statements_add_up(&client).await;
     fixture.assert_catch_up_across_rules(3, RulesVersion::V3).await;
     assert!(fixture.verify_archive().await.intact_height >= height);
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_5_0_continues_with_its_proposals_references_and_auctions() {
+    let mut fixture = Fixture::unpack(RELEASE_0_5_0);
+    fs::remove_dir_all(&fixture.cluster.configs[3].data_directory).unwrap();
+    let client = fixture.restart_validators(3, 5000).await;
+    let [operator, erin] = ["operator", "erin"].map(|name| fixture.load_key(name));
+    fixture.assert_released_positions(&client).await;
+
+    let mut file = OperationFile::load(&fixture.get_path("pending.erin")).unwrap();
+    file.merge_approvals(OperationFile::load(&fixture.get_path("pending.frank")).unwrap()).unwrap();
+    let time_ms = client.get_cluster_time().await.unwrap();
+    let transaction = file.proposal.create_transaction(&file.approvals, time_ms);
+    assert!(commit_transaction(&client, transaction).await.inclusion.entry.result.is_success());
+    let (recipient, reference) = (erin.get_public_key(), "FW 1".into());
+    let issue = Operation::IssueMoney { recipient, amount_cents: 500_000, reference };
+    let result = commit_operation(&client, &operator, issue).await;
+    assert_eq!(result, TransactionResult::ReferenceInUse);
+    // Erin has received 5,000.00, and three proposals have paid 700.00.
+    assert_eq!(client.get_account(recipient).await.unwrap().value.unwrap().balance_cents, 430_000);
+
+    let client = fixture.restart_validators(3, 180_000).await;
+    for (name, expected_cents) in [("auction-open", 9_500_000), ("auction-lending", 800_000)] {
+        let id = fixture.get_auction_id(name);
+        await_with_timeout(client.wait_for_auction_result(id)).await.unwrap();
+        let blocks = client.get_auction_history(id).await.unwrap();
+        let audit_file = AuditFile::new(&client.get_known_configurations(), id, blocks).unwrap();
+        let audit = audit_file.verify(fixture.cluster.chain.context.clone()).unwrap();
+        assert_eq!(audit.auction.get_result().unwrap().total_awarded_cents, expected_cents);
+    }
+
+    let archive_node = fixture.start_archive_node();
+    let height = fixture.cluster.wait_for_status(0, |_| true).await.committed_height;
+    wait_until(async || {
+        client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
+    })
+    .await;
+    drop(archive_node);
+    fixture.assert_catch_up_across_rules(3, RulesVersion::V4).await;
+    assert!(fixture.verify_archive().await.intact_height >= height);
+}
+
+#[tokio::test]
+async fn a_chain_on_which_release_0_5_0_aborts_continues() {
+    let mut fixture = Fixture::unpack(RELEASE_0_5_0_ABORTED);
+    let client = fixture.restart_validators(4, 60_000).await;
+    fixture.assert_released_positions(&client).await;
+    let cancellation =
+        Operation::CancelAuction { auction_id: fixture.get_auction_id("auction-open") };
+    let result = commit_operation(&client, &fixture.load_key("operator"), cancellation).await;
+    assert_eq!(result, TransactionResult::AuctionAlreadyCancelled);
+    fixture.stop_validators();
+    assert_eq!(fixture.replay_blocks(0).rules_versions, [RulesVersion::V4, RulesVersion::CURRENT]);
 }
 
 #[tokio::test]
