@@ -1,11 +1,12 @@
 use anyhow::{Context, Result};
-use dalton_types::{Operation, PublicKey, check_payment_reference};
+use dalton_types::{Operation, PublicKey};
 use serde_json::json;
 
 use crate::connection::ConnectionArguments;
 use crate::format::format_amount;
 use crate::input::amount::parse_amount;
 use crate::input::parse_usable_key;
+use crate::input::reference::parse_reference;
 use crate::output::{Output, Report};
 use crate::submission::SubmissionArguments;
 
@@ -51,12 +52,6 @@ impl Command {
         };
         submission.submit_operation(output, |_| operation).await
     }
-}
-
-pub fn parse_reference(text: &str) -> Result<String> {
-    let reference = Vec::from_iter(text.split_whitespace()).join(" ");
-    check_payment_reference(&reference)?;
-    Ok(reference)
 }
 
 async fn show_supply(connection: &ConnectionArguments) -> Result<Report> {

@@ -10,17 +10,17 @@ use anyhow::{Context, Result, ensure};
 use dalton_client::{Client, Outcome, SubmitOptions, SubmitResult, load_signer};
 use dalton_types::{
     AccountSigner, DEFAULT_EXPIRY_MS, Nonce, Operation, PublicKey, Roles, Signer, Transaction,
-    TransactionBody, TransactionId, TransactionResult,
+    TransactionBody, TransactionId, TransactionResult, normalize_payment_reference,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
-use super::money::parse_reference;
 use crate::connection::ConnectionArguments;
 use crate::format::format_amount;
 use crate::input::amount::parse_amount;
 use crate::input::columns::{Column, ColumnKind, Substitutes};
 use crate::input::records::{Records, ensure_no_errors};
+use crate::input::reference::parse_table_reference;
 use crate::input::text::read_table_text;
 use crate::input::{parse_public_key, parse_roles};
 use crate::output::{ExitStatus, Output, Report};
@@ -82,7 +82,7 @@ impl Member {
                 !reference.is_empty(),
                 "an amount needs a reference, so that it is issued once"
             );
-            let reference = parse_reference(reference)?;
+            let reference = parse_table_reference(reference)?;
             Ok(Operation::IssueMoney { recipient: account, amount_cents, reference })
         });
         Ok(Self { account, roles, naming, issue: issue.transpose()? })
@@ -97,7 +97,9 @@ fn parse_members(text: &str, output: Output) -> Result<Vec<(u64, Member)>> {
     ensure!(!members.is_empty(), "it has no rows");
     check_distinct(&members, "public_key", |member| Some(member.account))?;
     check_distinct(&members, "reference", |member| match &member.issue {
-        Some(Operation::IssueMoney { reference, .. }) => Some(reference.to_ascii_lowercase()),
+        Some(Operation::IssueMoney { reference, .. }) => {
+            Some(normalize_payment_reference(reference))
+        }
         _ => None,
     })?;
     if let Some(warning) = records.format_warning() {
@@ -158,12 +160,7 @@ impl Summary {
             (&Operation::IssueMoney { amount_cents, .. }, Applied) => {
                 self.issued_cents += u128::from(amount_cents);
             }
-            // No earlier run can have paid a new account, so its reference is another payment's.
-            (Operation::IssueMoney { recipient, .. }, PaymentAlreadyApplied)
-                if !self.is_new[recipient] =>
-            {
-                self.used_reference_count += 1;
-            }
+            (Operation::IssueMoney { .. }, PaymentAlreadyApplied) => self.used_reference_count += 1,
             _ => return false,
         }
         true
@@ -183,7 +180,12 @@ impl Summary {
             ("Registered", "registered_count", new_count, "accounts"),
             ("Existing", "existing_count", existing_count, "accounts, which keep their roles"),
             ("Named", "named_count", self.named_count, "accounts"),
-            ("Skipped", "used_reference_count", self.used_reference_count, "used references"),
+            (
+                "Skipped",
+                "used_reference_count",
+                self.used_reference_count,
+                "amounts that were already issued",
+            ),
             ("Failed", "failure_count", self.failures.len(), "transactions"),
         ] {
             report.add_field(label, format!("{count} {unit}"), key, count);

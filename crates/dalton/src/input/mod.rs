@@ -7,6 +7,7 @@ mod currencies;
 mod descriptions;
 pub mod rate;
 pub mod records;
+pub mod reference;
 mod scale;
 mod table;
 pub mod text;

@@ -72,11 +72,24 @@ fn two_owners_onboard_a_spreadsheet_and_learn_of_a_reused_reference() {
     assert_eq!(account["balance_cents"], 125_050);
 
     workspace.write_file("a.csv", format!("account,amount,reference\n{third},7.00,fw 1\n"));
-    let failure = &workspace.run_json(3, command)["failures"][0];
-    assert_eq!(
-        (&failure["line"], &failure["message"]),
-        (&2.into(), &"payment_already_applied".into())
-    );
+    let assert_reference_in_use = || {
+        let failure = &workspace.run_json(3, command)["failures"][0];
+        assert_eq!(
+            (&failure["line"], &failure["message"]),
+            (&2.into(), &"reference_in_use".into())
+        );
+    };
+    assert_reference_in_use();
+    // The account exists now, and is still unpaid.
+    assert_reference_in_use();
+    workspace.write_file("a.csv", format!("account,amount,reference\n{first},1250.51,FW 1\n"));
+    assert_reference_in_use();
+
+    for (reference, expected_counts) in [("0042", [0, 1, 700, 0]), ("42", [0, 1, 0, 1])] {
+        workspace
+            .write_file("a.csv", format!("account,amount,reference\n{third},7.00,{reference}\n"));
+        assert_eq!(get_counts(&workspace.run_json(0, command)), expected_counts);
+    }
 }
 
 #[test]
@@ -87,6 +100,7 @@ fn a_bad_row_is_named_before_anything_is_sent() {
     for (row, expected_cause) in [
         (format!("{first},,,"), "line 3 repeats the public_key of line 2"),
         (format!("{second},1.00,r1,"), "line 3 repeats the reference of line 2"),
+        (format!("{second},1.00,4.81516E+13,"), "line 3: reference \"4.81516E+13\" looks like"),
         (format!("{second},1.00,,"), "line 3: an amount needs a reference"),
         (format!("{second},,R2,"), "line 3: reference \"R2\" has no amount"),
         (format!("{second},,,recovery"), "line 3: only the validators grant"),
