@@ -1,3 +1,4 @@
+import time
 from pathlib import Path
 
 import pytest
@@ -16,7 +17,14 @@ from dalton_ledger import (
     parse_address,
     save_key,
 )
-from dalton_ledger.operations import AddKey, IssueMoney, RegisterAccount, RemoveKey, SetThreshold
+from dalton_ledger.operations import (
+    AddKey,
+    IssueMoney,
+    RegisterAccount,
+    RemoveKey,
+    SetThreshold,
+    Transfer,
+)
 
 from .cluster import BID, DAY_MS, Cluster, wait_until
 
@@ -53,6 +61,15 @@ def test_scoped_bid_is_revoked_by_a_proposal(
     profile = client.get_account_profile(bank.account)
     assert profile is not None
     assert (profile.threshold, len(profile.keys)) == (2, 2)
+
+
+def test_expired_proposal_is_undetermined(cluster: Cluster, client: Client) -> None:
+    transfer = Transfer(cluster.bob.account, 1)
+    proposal = client.propose_operation(cluster.operator.account, transfer, lifetime_ms=1)
+    time.sleep(1)
+    with pytest.raises(TransactionError, match="may have executed its proposal") as raised:
+        client.execute_proposal(proposal.with_approval(cluster.operator))
+    assert isinstance(raised.value.outcome, Undetermined)
 
 
 def test_address_has_a_checksum() -> None:

@@ -12,6 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::link::lock_mutex;
+use crate::outcome::create_result_filter;
 use crate::protocol::compute_possession_proof;
 use crate::{
     Client, Outcome, SubmitOptions, SubmitResult, TransactionState, Undetermined, UndeterminedCause,
@@ -48,6 +49,7 @@ impl Client {
         options: SubmitOptions,
     ) -> Vec<SubmitResult> {
         let ids: Vec<_> = transactions.iter().map(Transaction::get_id).collect();
+        let filters = Vec::from_iter(transactions.iter().map(create_result_filter));
         let time_ms = self.guess_time();
         let (overdue, current): (Queue, Queue) = transactions
             .into_iter()
@@ -76,7 +78,8 @@ impl Client {
         let complete_result = |(result, id): (Option<_>, _)| {
             result.unwrap_or_else(|| Err(Undetermined { id, cause: cause.clone() }))
         };
-        results.into_iter().zip(ids).map(complete_result).collect()
+        let results = results.into_iter().zip(ids).map(complete_result);
+        results.zip(filters).map(|(result, filter_result)| filter_result(result)).collect()
     }
 
     /// Makes no lookup. A wrong time costs lookups later, and changes no outcome.

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::clock::{ClusterClock, MAX_COARSE_SAMPLE_AGE, MAX_SAMPLE_AGE};
 use crate::dispatch::run_links;
 use crate::lookup::Attempt;
+use crate::outcome::create_result_filter;
 use crate::protocol::{Block, Query, Reply, Statement, compute_possession_proof};
 use crate::tracker::{Tracker, Waiter};
 use crate::validators::{Validators, compute_backoff};
@@ -169,7 +170,8 @@ impl Client {
         };
         let permit = permit.expect("the semaphore is never closed");
         let (sender, receiver) = oneshot::channel();
-        let callback = Box::new(|result| drop(sender.send(result)));
+        let filter_result = create_result_filter(&transaction);
+        let callback = Box::new(move |result| drop(sender.send(filter_result(result))));
         let waiter = Waiter { deadline, key, permit, callback };
         self.0.tracker.start_submission(transaction, options.fanout, waiter);
         receiver.await.unwrap_or(Err(Undetermined { id, cause: UndeterminedCause::ClientDropped }))
@@ -188,7 +190,9 @@ impl Client {
         let permits = self.0.in_flight_permits.clone();
         let permit = permits.try_acquire_owned().map_err(|_| InFlightLimitReached)?;
         let deadline = options.deadline.map(Instant::from_std);
-        let waiter = Waiter { deadline, key: None, permit, callback: Box::new(on_result) };
+        let filter_result = create_result_filter(&transaction);
+        let callback = Box::new(move |result| on_result(filter_result(result)));
+        let waiter = Waiter { deadline, key: None, permit, callback };
         self.0.tracker.start_submission(transaction, options.fanout, waiter);
         Ok(())
     }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use dalton_types::{
-    AuctionId, Height, Refusal, TransactionCertificate, TransactionId, ValidatorIndex,
+    AuctionId, Height, Refusal, Timestamp, Transaction, TransactionCertificate, TransactionId,
+    ValidatorIndex,
 };
 
 use crate::protocol::CommittedTransaction;
@@ -18,7 +19,22 @@ pub enum Outcome {
     /// Final for these bytes. The client has checked that their format or signature is invalid.
     Refused(Refusal),
     /// Final. More than `f` stake signed that the transaction has no position and can get none.
+    /// A proposal never has this outcome.
     Expired,
+}
+
+/// Returns the function that turns the result for the id of `transaction` into that for its caller.
+/// Many ids can execute a proposal, so the expiry of one decides nothing.
+pub(crate) fn create_result_filter(
+    transaction: &Transaction,
+) -> impl Fn(SubmitResult) -> SubmitResult + use<> {
+    let (id, proposal) = (transaction.get_id(), transaction.find_proposal());
+    move |result| match (result, proposal) {
+        (Ok(Outcome::Expired), Some((expiry_ms, _))) => {
+            Err(Undetermined { id, cause: UndeterminedCause::ProposalUnresolved { expiry_ms } })
+        }
+        (result, _) => result,
+    }
 }
 
 /// The transaction may or may not be committed. Submit the same transaction again or look up its
@@ -48,6 +64,12 @@ pub enum UndeterminedCause {
     /// failure that only an operator can end.
     #[error("no endpoint leads to a voting validator ({detail})")]
     Misdirected { detail: String },
+    /// `expiry_ms` is that of the proposal.
+    #[error(
+        "it has expired, but another transaction may have executed its proposal, or can until \
+         {expiry_ms} ms; only the account's statement shows that none has"
+    )]
+    ProposalUnresolved { expiry_ms: Timestamp },
 }
 
 /// The transaction was not sent.

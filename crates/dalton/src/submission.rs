@@ -88,22 +88,28 @@ impl Submission {
             }
             Self::Proposed(report) => return report,
         };
-        let id = transaction.get_id();
+        let (id, proposal) = (transaction.get_id(), transaction.find_proposal());
+        let report_undetermined = |cause: &str| match proposal {
+            Some((expiry_ms, _)) => report_open_proposal(id, expiry_ms, cause),
+            None => report_open_outcome(id, "undetermined", cause),
+        };
         match result {
             Some(Ok(Outcome::Committed(certificate))) => {
                 report_commit(client, certificate, transaction, &certificate_path)
             }
+            Some(Ok(Outcome::Refused(refusal))) if proposal.is_some() => {
+                report_undetermined(&refusal.to_string())
+            }
             Some(Ok(Outcome::Refused(refusal))) => report_refusal(id, &refusal),
             Some(Ok(Outcome::Expired)) => report_expiry(id),
             Some(Err(undetermined)) => {
-                let mut report =
-                    report_open_outcome(id, "undetermined", &undetermined.cause.to_string());
+                let mut report = report_undetermined(&undetermined.cause.to_string());
                 if let UndeterminedCause::NotAccepted(refusal) = undetermined.cause {
                     report.json["refusal"] = json!(refusal);
                 }
                 report
             }
-            None => report_open_outcome(id, "undetermined", "the command was interrupted"),
+            None => report_undetermined("the command was interrupted"),
         }
     }
 
@@ -387,6 +393,18 @@ pub fn report_open_outcome(id: TransactionId, status: &str, cause: &str) -> Repo
         "\nThe transaction can be in a block with a time before {}. Do not repeat it until \
          `dalton transaction get {id}` reports that it has expired.",
         format_time(id.get_expiry_ms())
+    );
+    Report { status: ExitStatus::Undetermined, ..report }
+}
+
+/// The state of `id` says nothing about the other transactions that can execute the proposal.
+fn report_open_proposal(id: TransactionId, proposal_expiry_ms: Timestamp, cause: &str) -> Report {
+    let mut report = report_uncommitted(id, "undetermined", cause);
+    report.json["proposal_expiry_ms"] = proposal_expiry_ms.0.into();
+    report.text += &format!(
+        "\nThis or another transaction may have executed the proposal, or can until {}. \
+         Submitting these files again is safe; a new proposal is not.",
+        format_time(proposal_expiry_ms)
     );
     Report { status: ExitStatus::Undetermined, ..report }
 }

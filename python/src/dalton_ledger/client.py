@@ -274,6 +274,7 @@ class Client:
         """Submits one proposal with the approvals of all files, as `execute_transaction` does.
 
         It executes at most once. After any error, repeating this is safe and a new proposal is not.
+        The outcome is never `Expired`: only the account's statement shows that it did not execute.
         """
         files = format_json((file, *other_files), tuple[OperationFile, ...])
         encoding = _native.create_approved_transaction(files, self._estimate_time_ms())

@@ -257,6 +257,25 @@ async fn uncommitted_transaction_expires() {
 }
 
 #[tokio::test]
+async fn expiry_of_one_transaction_leaves_its_proposal_undetermined() {
+    let cluster = Cluster::start(&[1; 4]).await;
+    cluster.ledger.commit_empty_blocks(2);
+    let body = cluster.sign_transfer(200).get_body().clone();
+    let expiry_ms = body.expiry_ms;
+    let proposal =
+        dalton_types::OperationProposal::new(body.chain_id, body.sender, expiry_ms, body.operation);
+    let mut keys = cluster.ledger.chain.account_keys.iter();
+    let key = keys.find(|key| dalton_types::Signer::get_public_key(*key) == body.sender).unwrap();
+    let transaction = proposal.create_transaction(&[proposal.sign_approval(key)], START_TIME_MS);
+    let client = cluster.create_client();
+    let mut results = client.submit_all(vec![transaction.clone()], Default::default()).await;
+    results.push(client.submit(transaction).await);
+    for result in results {
+        assert_eq!(result.unwrap_err().cause, UndeterminedCause::ProposalUnresolved { expiry_ms });
+    }
+}
+
+#[tokio::test]
 async fn committed_transaction_is_found_after_its_expiry_despite_a_false_expired_statement() {
     let cluster = Cluster::start_with_faulty_entry(Fault::rewrite_replies(|mock, reply| {
         if let Reply::Committed(committed) = reply {

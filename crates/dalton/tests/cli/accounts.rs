@@ -44,6 +44,10 @@ fn two_owners_onboard_a_bank_that_bids_from_a_module_and_is_recovered() {
     submit_approved(&workspace, 0, "issue", &format!("{issue} 'FW 1'"));
     let repeated = submit_approved(&workspace, 3, "again", &format!("{issue} ' fw  1'"));
     assert_eq!(repeated["result"], "payment_already_applied");
+    workspace.run_json(0, "money redeem --amount 1 --reference R --key operator.key --propose one");
+    workspace.run_json(0, "transaction approve one --key ann.key -o one.ann");
+    let text = workspace.run_text(5, "transaction submit one.ann");
+    assert!(text.contains("a new proposal is not") && !text.contains("transaction get"), "{text}");
     workspace.assert_error(1, "transaction submit issue.ann again.ben", "different proposals");
     workspace.write_file("changed", workspace.read_file("issue.ann").replace("500000", "900000"));
     workspace.assert_error(1, "transaction approve changed", "not its signature");
