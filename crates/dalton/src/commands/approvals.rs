@@ -6,8 +6,9 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use dalton_client::approvals::OperationFile;
 use dalton_client::{SubmitOptions, files, load_signer};
-use dalton_types::ChainContext;
+use dalton_types::{ChainContext, Operation};
 
+use super::update_check::check_update;
 use crate::connection::ConnectionArguments;
 use crate::format::{describe_proposal, format_path, format_time};
 use crate::output::{ExitStatus, Output, Report};
@@ -37,6 +38,9 @@ pub struct SubmitArguments {
     /// The certificate file to create; it must not exist [default: certificate-ID.json]
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
+    /// As for `validator submit`, if the operation changes the configuration
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -76,6 +80,9 @@ impl SubmitArguments {
             !file.approvals.is_empty(),
             "no file holds an approval; see `dalton transaction approve`"
         );
+        if let Operation::UpdateConfiguration { update, .. } = &file.proposal.operation {
+            check_update(&client, update, self.force).await?;
+        }
         let now_ms = client
             .get_cluster_time()
             .await

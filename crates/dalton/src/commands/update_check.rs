@@ -5,10 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use dalton_client::Client;
-use dalton_client::protocol::ArchiveStatus;
-use dalton_types::ConfigurationChange::{AddValidator, RemoveArchive, RemoveValidator, SetStake};
+use dalton_client::protocol::{ArchiveStatus, PAGE_LENGTH};
+use dalton_types::ConfigurationChange::{
+    AddValidator, RemoveArchive, RemoveValidator, RotateKey, SetStake,
+};
 use dalton_types::{
     ArchiveConfirmation, ArchiveEntry, ChainContext, ConfigurationUpdate, Height, PublicKey,
     ReplicationStatus, ShareAllocation, Timestamp, ValidatorIndex, ValidatorMask, ValidatorSet,
@@ -16,7 +18,8 @@ use dalton_types::{
 };
 
 use super::validator::fetch_statuses;
-use crate::submission::Session;
+
+const UNAVAILABLE: &str = "nothing was submitted, because the cluster is unavailable";
 
 /// The blocks that one validator reports to hold.
 struct StoredHistory {
@@ -33,14 +36,19 @@ struct HistoryCopies {
     now_ms: Timestamp,
 }
 
-/// Passes to `handle_risk` each refusal that a machine which is lost for good can make permanent.
+/// Every command calls this just before it sends `update`. `force` overrides each refusal that a
+/// machine which is lost for good can make permanent.
 pub async fn check_update(
-    session: &mut Session,
-    context: &ChainContext,
+    client: &Client,
     update: &ConfigurationUpdate,
-    handle_risk: impl Fn(anyhow::Error) -> Result<()>,
+    force: bool,
 ) -> Result<()> {
-    let changes_validators = |change| matches!(change, &SetStake { .. } | &AddValidator { .. });
+    let handle_risk = |error| match force {
+        true => Ok(()),
+        false => Err(anyhow!("{error}. To accept that risk, add --force")),
+    };
+    let changes_validators =
+        |change| matches!(change, &SetStake { .. } | &AddValidator { .. } | &RotateKey { .. });
     let has_removal = update
         .changes
         .iter()
@@ -48,11 +56,14 @@ pub async fn check_update(
     if !has_removal && !update.changes.iter().any(changes_validators) {
         return Ok(());
     }
-    let client = session.client.clone();
     // Added validators have their addresses only on the ledger.
-    session.run_lookup(client.get_current_configurations()).await?;
-    let statuses =
-        session.run_lookup(async { anyhow::Ok(fetch_statuses(&client, context).await) }).await?;
+    let configurations = client.get_current_configurations().await.context(UNAVAILABLE)?;
+    let context = &**configurations.get_latest();
+    // The ledger applies no update of another configuration.
+    if context.configuration_hash != update.configuration_hash {
+        return Ok(());
+    }
+    let statuses = fetch_statuses(client, context).await;
     let is_voter = |replication: &ReplicationStatus| !replication.is_unable_to_vote;
     let list_validators = |expected| {
         let matching = statuses
@@ -60,13 +71,9 @@ pub async fn check_update(
             .filter(|(_, replication)| replication.as_ref().map(is_voter) == expected);
         matching.map(|(&index, _)| index).collect()
     };
-    check_voters(
-        context,
-        update,
-        list_validators(Some(true)),
-        list_validators(None),
-        &handle_risk,
-    )?;
+    let voters = list_validators(Some(true));
+    check_voters(context, update, voters, list_validators(None), handle_risk)?;
+    check_rotations(context, update, voters).or_else(handle_risk)?;
     if !has_removal {
         return Ok(());
     }
@@ -76,21 +83,19 @@ pub async fn check_update(
             Some((index, replication.filter(|replication| replication.status.is_current)?))
         })
         .collect::<Vec<_>>();
-    let archives = session.run_lookup(client.list_archives()).await?;
+    let archives = client.list_archives().await.context(UNAVAILABLE)?;
     let get_history = |(index, replication): &(_, ReplicationStatus)| {
         let gaps = replication.history_gaps.clone();
         (*index, StoredHistory { gaps, history_start: replication.status.history_start })
     };
     let copies = HistoryCopies {
         histories: current.iter().map(get_history).collect(),
-        complete_archives: list_complete_archives(&client, &archives, update).await,
+        complete_archives: list_complete_archives(client, &archives, update).await,
         archives,
-        now_ms: session.get_cluster_time().await?,
+        now_ms: client.get_cluster_time().await.context(UNAVAILABLE)?,
     };
     copies.check_update(context, update).or_else(handle_risk)?;
-    // The first page has the latest cutoffs.
-    let auctions = session.run_lookup(client.list_sealed_auctions(None)).await?.items;
-    if auctions.iter().any(|auction| auction.opening_key.is_none() && !auction.is_finished()) {
+    if has_unopened_auction(client).await? {
         let dealers = current.iter().filter(|(_, replication)| !replication.lacks_shares);
         // A validator that has yet to commit the last update does not know of its reshare.
         let finished = current.iter().filter(|(_, replication)| {
@@ -102,6 +107,18 @@ pub async fn check_update(
         check_shares(context, update, dealers.map(|(index, _)| *index).collect(), is_reshared)?;
     }
     Ok(())
+}
+
+async fn has_unopened_auction(client: &Client) -> Result<bool> {
+    let mut after = None;
+    loop {
+        let auctions = client.list_sealed_auctions(after).await.context(UNAVAILABLE)?.items;
+        let is_found = auctions.iter().any(|it| it.opening_key.is_none() && !it.is_finished());
+        if is_found || auctions.len() < PAGE_LENGTH {
+            return Ok(is_found);
+        }
+        after = auctions.last().map(Into::into);
+    }
 }
 
 /// Returns the archives that `update` keeps, and whose status supports their confirmation.
@@ -174,6 +191,25 @@ fn check_quorum(
         "nothing was submitted: after the update a quorum would need some of validators {:?}, which \
          are unreachable, rejoining, unable to vote or not in the endpoints",
         absent.map(|(index, _)| index.0).collect::<Vec<_>>()
+    );
+    Ok(())
+}
+
+/// A validator is down from the rotation of its key until it restarts with the new one.
+fn check_rotations(
+    context: &ChainContext,
+    update: &ConfigurationUpdate,
+    voters: ValidatorMask,
+) -> Result<()> {
+    let next = context.apply_update(update)?.validators;
+    let (remaining, rotated): (Vec<_>, Vec<_>) = (voters.iter_indexes())
+        .filter(|&index| next.get_stake(index).0 > 0)
+        .partition(|&index| next.get_public_key(index) == context.validators.get_public_key(index));
+    ensure!(
+        rotated.is_empty() || has_quorum(&next, remaining.into_iter().collect()),
+        "nothing was submitted: the other validators that are reachable and can vote are no quorum, \
+         so nothing would commit until validators {:?} restart with their new keys",
+        rotated.iter().map(|index| index.0).collect::<Vec<_>>()
     );
     Ok(())
 }

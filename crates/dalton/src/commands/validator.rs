@@ -176,11 +176,9 @@ impl Command {
                 let (context, update) = load_proposal(&proposal, &submission.connection.genesis)?;
                 let approvals = load_approvals(&approvals, &context, &update)?;
                 let mut session = submission.open_session(output)?;
-                let handle_risk = |error| match force {
-                    true => Ok(()),
-                    false => Err(anyhow!("{error}. To accept that risk, add --force")),
-                };
-                check_update(&mut session, &context, &update, handle_risk).await?;
+                let client = session.client.clone();
+                let check = async { anyhow::Ok(check_update(&client, &update, force).await) };
+                session.run_lookup(check).await??;
                 session.submit_operation(Operation::UpdateConfiguration { update, approvals }).await
             }
         }

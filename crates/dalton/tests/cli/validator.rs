@@ -49,6 +49,42 @@ fn a_stake_change_without_a_reachable_quorum_needs_force() {
 }
 
 #[test]
+fn a_key_rotation_that_suspends_the_quorum_needs_force() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    testnet.kill_validators(&[ValidatorIndex(3)]).unwrap();
+    let prepare_rotation = |index| {
+        workspace.generate_key(&format!("{index}.key"));
+        let name = format!("rotation-{index}");
+        workspace
+            .run_json(0, &format!("validator propose -o {name} --rotate-key {index} {index}.key"));
+        format!("{} --key operator.key", approve_proposal(&workspace, &name))
+    };
+    workspace.assert_error(1, &prepare_rotation(0), "until validators [0] restart");
+    assert_eq!(workspace.run_json(0, &prepare_rotation(3))["result"], "applied");
+    let forced = format!("{} --force", prepare_rotation(1));
+    assert_eq!(workspace.run_json(0, &forced)["result"], "applied");
+}
+
+#[test]
+fn a_proposed_update_is_checked_when_it_is_submitted() {
+    let workspace = Workspace::new();
+    let mut testnet = workspace.start_testnet(4);
+    for index in [2, 3] {
+        let name = format!("demotion-{index}");
+        workspace.run_json(0, &format!("validator propose -o {name} --set-stake {index} 0"));
+        let (submit, key) = (approve_proposal(&workspace, &name), "--key operator.key");
+        workspace.run_json(0, &format!("{submit} {key} --propose {name}.operation"));
+        workspace
+            .run_json(0, &format!("transaction approve {name}.operation {key} -o {name}.signed"));
+    }
+    testnet.kill_validators(&[ValidatorIndex(2)]).unwrap();
+    let expected_cause = "would need some of validators [2]";
+    workspace.assert_error(1, "transaction submit demotion-3.signed", expected_cause);
+    assert_eq!(workspace.run_json(0, "transaction submit demotion-2.signed")["result"], "applied");
+}
+
+#[test]
 fn a_testnet_resumes_after_a_removal() {
     let workspace = Workspace::new();
     workspace.run_json(0, "testnet start");
