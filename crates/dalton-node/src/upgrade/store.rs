@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | `staged` | Runs after the next switch |
 //! | `current` | That of the last switch. An earlier binary that is started executes it |
-//! | `previous` | The one that ran when `staged` appeared. It runs if that release is installed early |
+//! | `previous` | The one that ran when `staged` appeared. It runs if a later release is installed early |
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -132,9 +132,14 @@ impl ReleaseStore {
 
     fn select_other_binary(&self) -> Option<StoredBinary> {
         let running = get_running_release();
-        let is_early = self.find_release(STAGED_LINK) == Some(running);
-        let previous =
-            self.find_binary(PREVIOUS_LINK).filter(|it| is_early && it.release < running);
+        let staged = self.find_release(STAGED_LINK);
+        // The switch removes `previous`. Only a patch of that release can replace it earlier.
+        let is_early = |previous: Release| {
+            staged.is_some_and(|it| it == running || previous.0[..2] < running.0[..2])
+        };
+        let previous = self
+            .find_binary(PREVIOUS_LINK)
+            .filter(|it| it.release < running && is_early(it.release));
         self.find_binary(CURRENT_LINK).filter(|it| it.release > running).or(previous)
     }
 

@@ -219,6 +219,20 @@ fn an_unusable_or_withdrawn_binary_does_not_count_for_a_switch() {
 }
 
 #[test]
+fn an_early_installation_still_runs_the_previous_binary_after_another_release_is_staged() {
+    let mut fixture = Fixture::start();
+    fixture.stage_binary(0, NEXT_BUILD);
+    fixture.wait_until_staged(&[0]);
+    let [next_path, later_path] = [NEXT_BUILD, "later"].map(|it| fixture.workspace.get_path(it));
+    fixture.release = dalton_testnet::create_next_build(&next_path, &later_path).unwrap();
+    fixture.stage_binary(0, "later");
+    fixture.wait_until_staged(&[0]);
+    [0, 1].into_iter().for_each(|index| fixture.kill_validator(index));
+    fixture.start_validator(0, NEXT_BUILD);
+    fixture.wait_until_committing();
+}
+
+#[test]
 fn a_staged_release_that_is_started_before_its_switch_runs_the_previous_one() {
     let mut fixture = Fixture::start();
     fixture.stage_binary(0, NEXT_BUILD);
