@@ -4,7 +4,9 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
-use commonware_cryptography::bls12381::dkg::feldman_desmedt::Output;
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::{
+    DealerLog, DealerLogSummary, Output,
+};
 use commonware_cryptography::bls12381::primitives::group::Share;
 use commonware_cryptography::bls12381::primitives::ops;
 use commonware_cryptography::bls12381::primitives::sharing::{ModeVersion, Sharing};
@@ -68,6 +70,27 @@ pub(crate) fn iter_share_indexes(
 ) -> impl Iterator<Item = u8> {
     let players = (0..=u8::MAX).zip(&round.players);
     players.filter_map(move |(index, (validator, _))| (*validator == holder).then_some(index))
+}
+
+/// Returns, for each share of `shared`, whether the ledger reveals all dealings of which it consists.
+/// Its holder can then compute it on an empty disk.
+pub fn list_revealed_shares(shared: &SharedKey) -> Vec<bool> {
+    let dealers = decode_output(&shared.sharing).map(|output| output.dealers().clone());
+    let list_reveals = |dealer: &PlayerId| {
+        let (_, bytes) =
+            shared.round.logs.iter().find(|(index, _)| *index == dealer.get_index())?;
+        let log = DealerLog::<MinPk, PlayerId>::decode_cfg(Copying(&bytes[..]), &MAX_PARTICIPANTS);
+        match log.ok()?.summary() {
+            DealerLogSummary::Ok { reveals, .. } => Some(reveals),
+            DealerLogSummary::TooManyReveals => None,
+        }
+    };
+    let reveals: Option<Vec<_>> = dealers.and_then(|it| it.iter().map(list_reveals).collect());
+    let is_revealed = |index| {
+        let player = PlayerId::from_index(index);
+        reveals.as_ref().is_some_and(|sets| sets.iter().all(|set| set.position(&player).is_some()))
+    };
+    (0..=u8::MAX).take(shared.round.players.len()).map(is_revealed).collect()
 }
 
 pub(crate) fn decode_output(sharing: &[u8]) -> Option<Output<MinPk, PlayerId>> {

@@ -19,6 +19,6 @@ pub mod testing;
 pub use bid::*;
 pub use coordinator::Coordinator;
 pub use job::{Job, Lane, LedgerView, Member, Outcome};
-pub use keys::verify_opening_key;
+pub use keys::{list_revealed_shares, verify_opening_key};
 pub use message::*;
 pub use secrets::Secrets;

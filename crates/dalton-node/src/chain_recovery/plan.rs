@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dalton_bft::recovery::SurvivingBlocks;
+use dalton_sealing::list_revealed_shares;
 use dalton_types::{
     Application, AuctionId, AuctionPhase, BlockHeader, BlockRecord, CertifiedHeader, ChainContext,
     ChainRecovery, Phase, SealingKey, SealingState, SharedKey, ValidatorIndex, VoidReason,
@@ -162,12 +163,15 @@ fn verify_reports<'a>(
 }
 
 /// Returns the keys of which the reporters have lost so many shares that the rest open nothing. A
-/// validator with its log can compute missing shares from the ledger.
+/// share is lost if it is neither on its holder's disk nor revealed on the ledger.
 fn list_lost_keys(sealing: &SealingState, reports: &Reports<'_>) -> Vec<SealingKey> {
-    let is_lost = |SharedKey { round, .. }: &&SharedKey| {
-        let holders = round.players.iter().filter_map(|(holder, _)| reports.get(holder));
-        let lost =
-            holders.filter(|it| !it.reporter.has_log && !it.share_rounds.contains(&round.number));
+    let is_lost = |shared: &&SharedKey| {
+        let round = &shared.round;
+        let shares = round.players.iter().zip(list_revealed_shares(shared));
+        let lost = shares.filter(|((holder, _), is_revealed)| {
+            !is_revealed
+                && reports.get(holder).is_some_and(|it| !it.share_rounds.contains(&round.number))
+        });
         3 * lost.count() >= round.players.len()
     };
     sealing.keys.iter().filter(is_lost).map(|shared| shared.key).collect()

@@ -1,0 +1,13 @@
+# A recovery voided an auction whose key was not lost
+
+**Found by** an independent model tester, on processes.
+
+**Symptom.** One validator was down during a key generation, and another lost its disk later. With both reports, the recovery voided the auction as `shares_lost`. Without the first one's report it settled.
+
+**Cause.** `list_lost_keys` took "has no log" for "cannot compute its share". That depends only on whether the selected dealers revealed its dealings on the ledger.
+
+**Fix.** A reporter's share is lost if its disk lacks it and one of the key's dealer logs has an acknowledgement in place of the dealing. The log no longer matters, so a validator that has its log but no secrets now counts as lost too, and a second export changes nothing.
+
+**Test.** `a_share_that_the_ledger_reveals_is_not_lost` in `cluster/chain_recovery.rs`.
+
+**Cost.** None. Validators that approve one proposal must run the same release, as before.
