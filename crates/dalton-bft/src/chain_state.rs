@@ -94,6 +94,16 @@ impl<A: Application> ChainState<A> {
         self.configuration_proofs.get(number).is_some_and(|end| !end.covers_header(header))
     }
 
+    /// Returns whether a known recovery may have discarded a block that has a proof from `view`.
+    pub fn may_be_discarded(&self, height: Height, view: View) -> bool {
+        let number = self.application.get_context().configuration_number as usize;
+        !view.is_recovery()
+            && self
+                .configuration_proofs
+                .get(number)
+                .is_some_and(|end| end.may_discard_height(height))
+    }
+
     pub fn ends_current_epoch(&self, header: &BlockHeader) -> bool {
         header.ends_epoch && header.epoch == self.application.get_context().epoch
     }

@@ -111,7 +111,7 @@ impl VotingRules {
                     || self.start_block == Some((target.height, target.header_hash))
             }
         };
-        target.view == self.state.view && target.view != View::RECOVERY && extends_view
+        target.view == self.state.view && !target.view.is_recovery() && extends_view
     }
 
     /// Records a prepare vote, for which [`Self::can_prepare`] must hold.

@@ -25,3 +25,11 @@ pub use self::replica::{Handover, Replica};
 /// A state machine that embeds a replica supplies its own message type `M` and task type `T`.
 pub type Action<M = Message, T = std::convert::Infallible> = dalton_types::replica::Action<M, T>;
 type Environment = dalton_types::replica::OwnedEnvironment<Message>;
+
+/// Returns the reason with which a validator halts if a recovery has discarded its block at `height`.
+pub fn describe_discarded_block(height: dalton_types::Height) -> String {
+    format!(
+        "block {height} is committed here, but an approved chain recovery has discarded it; keep the \
+         data directory as evidence, and start on an empty one"
+    )
+}

@@ -280,6 +280,8 @@ impl MissingBlocks {
         let has_space = height <= chain.get_committed_height().add_blocks(max_count);
         let is_current_epoch = header.epoch == env.identity.context.epoch;
         let proof = proof.filter(|_| is_current_epoch && height == next_height && has_space);
+        // State sync fetches such blocks, from the recovery block down.
+        let proof = proof.filter(|proof| !chain.may_be_discarded(height, proof.votes.target.view));
         let is_required = || {
             chain
                 .iter_required_blocks()

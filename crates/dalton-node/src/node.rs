@@ -202,6 +202,7 @@ impl Node {
 
         let host = NodeHost {
             source,
+            data_directory: config.data_directory.clone(),
             writer: storage.get_writer(),
             configurations: membership.configurations.clone(),
             network: network.get_sender(),

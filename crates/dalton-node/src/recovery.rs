@@ -6,7 +6,7 @@ use std::time::Instant;
 use std::{fs, thread};
 
 use dalton_clock::Calibration;
-use dalton_ledger::Ledger;
+use dalton_ledger::{Ledger, Snapshot};
 use dalton_storage::{BlockReader, SnapshotStore, Storage};
 use dalton_types::{BlockRecord, ChainContext, Genesis, Height};
 
@@ -31,7 +31,7 @@ impl LedgerSource {
         let snapshot_heights = self.snapshots.list_heights()?.into_iter().rev();
         for snapshot_height in snapshot_heights.chain([Height(0)]) {
             let Some(mut ledger) = self.load_ledger(snapshot_height)? else { continue };
-            self.replay_blocks(&mut ledger)?;
+            self.replay_blocks(&mut ledger, self.reader.get_last_height())?;
             let (height, duration) = (ledger.get_height(), start.elapsed());
             if let Some(recent_blocks) = self.reader.read_recent_blocks(height)? {
                 tracing::info!(%snapshot_height, %height, ?duration, "recovered the ledger");
@@ -43,7 +43,19 @@ impl LedgerSource {
         self.recover_ledger()
     }
 
-    /// Deletes a damaged snapshot: replaying more blocks gives the same state, and writes it again.
+    /// Returns the snapshot at `height`, from an earlier one and the stored blocks after that.
+    pub fn rebuild_snapshot(&self, height: Height) -> Result<Option<Snapshot>, NodeError> {
+        let min_height = Height(self.reader.list_gaps(height).last().map_or(0, |gap| gap.end - 1));
+        let base_heights = self.snapshots.list_heights()?.into_iter().rev().chain([Height(0)]);
+        for base_height in base_heights.filter(|it| (min_height..height).contains(it)) {
+            let Some(mut ledger) = self.load_ledger(base_height)? else { continue };
+            self.replay_blocks(&mut ledger, height)?;
+            return Ok(ledger.take_pending_snapshot().filter(|it| it.get_height() == height));
+        }
+        Ok(None)
+    }
+
+    /// Deletes a damaged snapshot: replaying more blocks gives the same state.
     fn load_ledger(&self, height: Height) -> Result<Option<Ledger>, NodeError> {
         let context = self.genesis_context.clone();
         if height == Height(0) {
@@ -63,8 +75,8 @@ impl LedgerSource {
         }
     }
 
-    fn replay_blocks(&self, ledger: &mut Ledger) -> Result<(), NodeError> {
-        let heights = ledger.get_height().0 + 1..=self.reader.get_last_height().0;
+    fn replay_blocks(&self, ledger: &mut Ledger, last_height: Height) -> Result<(), NodeError> {
+        let heights = ledger.get_height().0 + 1..=last_height.0;
         thread::scope(|scope| {
             let start_reader = |reader_index| {
                 let (sender, receiver) = mpsc::sync_channel(1);

@@ -1,18 +1,21 @@
 //! The thread that drives [`Synchronizer`]: state sync and history repair, in both roles.
 
 use std::collections::VecDeque;
+use std::io::{self, Write};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use dalton_client::SharedConfigurations;
+use dalton_consensus::describe_discarded_block;
 use dalton_network::{InboundPermit, NetworkSender};
-use dalton_storage::{BlockWriter, StorageError};
+use dalton_storage::{BlockWriter, StorageError, read_ancestry, write_ancestry};
 use dalton_sync::{Host, Progress, SyncMessage, Synchronizer};
 use dalton_types::{
-    Batch, BlockRecord, CommittedBlock, ConfigurationChain, ConfigurationProof, Height,
-    ValidatorIndex,
+    Batch, BlockRecord, CertifiedHeader, CommittedBlock, ConfigurationChain, ConfigurationProof,
+    Height, ValidatorIndex,
 };
 use dalton_validator::{Event, PeerMessage, RestoredState};
 
@@ -35,6 +38,7 @@ pub struct SyncInbox(Arc<Mailbox<Inputs>>);
 
 pub struct NodeHost {
     pub source: LedgerSource,
+    pub data_directory: PathBuf,
     pub writer: BlockWriter,
     pub configurations: SharedConfigurations,
     pub network: NetworkSender,
@@ -70,6 +74,7 @@ impl SyncInbox {
     ) -> Result<(), NodeError> {
         let (mailbox, mut synchronizer) =
             (self.0.clone(), Synchronizer::new(committed_height, &host));
+        check_ancestry(&mut synchronizer, &mut host)?;
         threads.spawn_thread("sync", ThreadPriority::Low, move || {
             let mut deadline = None;
             while let Some(inputs) = mailbox.wait_for_work(|inputs| take_inputs(inputs, deadline)) {
@@ -85,12 +90,18 @@ impl SyncInbox {
                         &mut host,
                     );
                 }
+                check_ancestry(&mut synchronizer, &mut host)?;
                 let next = synchronizer.make_progress(clock.read_clocks().monotonic, &mut host);
                 deadline = next.map(|next| clock.get_wake_time(next));
             }
             Ok(())
         })
     }
+}
+
+fn check_ancestry(synchronizer: &mut Synchronizer, host: &mut NodeHost) -> Result<(), NodeError> {
+    let Some(height) = synchronizer.find_discarded_height(host) else { return Ok(()) };
+    Err(NodeError::Halted { reason: describe_discarded_block(height) })
 }
 
 fn take_inputs(inputs: &mut Inputs, deadline: Option<Instant>) -> Poll<Inputs> {
@@ -105,6 +116,20 @@ fn log_read_error<T>(result: Result<T, StorageError>) -> Option<T> {
     result.inspect_err(|error| tracing::debug!(%error, "cannot read for state sync")).ok()
 }
 
+impl NodeHost {
+    fn write_snapshot(
+        &self,
+        height: Height,
+        write_content: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) {
+        match self.source.snapshots.write_snapshot(height, write_content) {
+            // The node is stopping, or the storage reports its own failure.
+            Ok(()) | Err(StorageError::Closed) => {}
+            Err(error) => self.stop_signal.report_failure(error.into()),
+        }
+    }
+}
+
 impl Host for NodeHost {
     fn send_message(&mut self, recipient: ValidatorIndex, message: SyncMessage) {
         send_message(&self.network, Some(recipient), &PeerMessage::Sync(message));
@@ -117,6 +142,16 @@ impl Host for NodeHost {
     fn append_configurations(&mut self, proofs: &[ConfigurationProof]) {
         if let Err(error) = self.configurations.append_proofs(proofs) {
             tracing::debug!(%error, "ignoring a peer's configuration proof");
+        }
+    }
+
+    fn read_ancestry(&self, configuration_number: u64) -> Option<Vec<CertifiedHeader>> {
+        read_ancestry(&self.data_directory, configuration_number)
+    }
+
+    fn store_ancestry(&mut self, configuration_number: u64, ancestry: &[CertifiedHeader]) {
+        if let Err(error) = write_ancestry(&self.data_directory, configuration_number, ancestry) {
+            self.stop_signal.report_failure(error.into());
         }
     }
 
@@ -154,13 +189,19 @@ impl Host for NodeHost {
     }
 
     fn store_snapshot(&mut self, height: Height, chunks: Vec<Bytes>) {
-        let result = self.source.snapshots.write_snapshot(height, |writer| {
+        self.write_snapshot(height, |writer| {
             chunks.into_iter().try_for_each(|chunk| writer.write_all(&chunk))
         });
-        match result {
-            // The node is stopping, or the storage reports its own failure.
-            Ok(()) | Err(StorageError::Closed) => {}
-            Err(error) => self.stop_signal.report_failure(error.into()),
+    }
+
+    fn rebuild_snapshot(&mut self, height: Height) {
+        match self.source.rebuild_snapshot(height) {
+            Ok(Some(snapshot)) => {
+                tracing::info!(%height, "rebuilt the snapshot that the last block names");
+                self.write_snapshot(height, |writer| snapshot.write_to(writer).map(drop));
+            }
+            Ok(None) => {}
+            Err(error) => tracing::warn!(%height, %error, "cannot rebuild a snapshot"),
         }
     }
 

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use dalton_types::{ConfigurationProof, decode, encode};
+use dalton_types::{CertifiedHeader, ConfigurationProof, decode, encode};
 
 use crate::directory::{Directory, sync_path, write_atomically};
 use crate::error::{IoContext, Result};
@@ -23,8 +23,31 @@ pub fn read_configuration_proofs(root: &Path) -> Vec<ConfigurationProof> {
 }
 
 pub(crate) fn write_proof(directory: &Directory, proof: &ConfigurationProof) -> Result<()> {
-    let (root, path) = (&directory.config.directory, directory.get_path(CONFIGURATION_DIRECTORY));
-    fs::create_dir_all(&path).add_context("create", &path)?;
+    let root = &directory.config.directory;
+    write_file(root, &get_path(root, proof.configuration.number), &encode(proof))
+}
+
+fn get_ancestry_path(root: &Path, configuration_number: u64) -> PathBuf {
+    root.join(CONFIGURATION_DIRECTORY).join(format!("ancestry-{configuration_number:012}"))
+}
+
+/// Returns the unverified blocks below the recovery that ends a configuration.
+pub fn read_ancestry(root: &Path, configuration_number: u64) -> Option<Vec<CertifiedHeader>> {
+    decode(&fs::read(get_ancestry_path(root, configuration_number)).ok()?).ok()
+}
+
+/// The caller must hold the lock of the data directory `root`.
+pub fn write_ancestry(
+    root: &Path,
+    configuration_number: u64,
+    ancestry: &[CertifiedHeader],
+) -> Result<()> {
+    write_file(root, &get_ancestry_path(root, configuration_number), &encode(ancestry))
+}
+
+fn write_file(root: &Path, path: &Path, bytes: &[u8]) -> Result<()> {
+    let parent = root.join(CONFIGURATION_DIRECTORY);
+    fs::create_dir_all(&parent).add_context("create", &parent)?;
     sync_path(root)?;
-    write_atomically(&get_path(root, proof.configuration.number), &encode(proof))
+    write_atomically(path, bytes)
 }

@@ -28,7 +28,7 @@ mod wal;
 mod writer;
 
 pub use calibration::CalibrationStore;
-pub use configurations::read_configuration_proofs;
+pub use configurations::{read_ancestry, read_configuration_proofs, write_ancestry};
 pub use directory::{
     FORMAT_VERSION, RELEASE_DIRECTORY, StorageConfig, check_directory, read_free_bytes,
     read_validator_index,

@@ -1,9 +1,10 @@
-//! Fetching the proofs of configurations that the ledger has already reached.
+//! Fetching the proofs of configurations that the ledger has already reached, and finding the own
+//! proofs that a chain recovery has discarded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use dalton_types::{ConfigurationProof, MonotonicTime, ValidatorIndex};
+use dalton_types::{ConfigurationProof, Height, MonotonicTime, ValidatorIndex};
 
 use crate::message::MAX_CONFIGURATIONS_PER_MESSAGE;
 use crate::{Host, Progress, SyncMessage, SyncRequest};
@@ -11,28 +12,49 @@ use crate::{Host, Progress, SyncMessage, SyncRequest};
 const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the proofs of a peer are ignored after an invalid one. It bounds the verification work.
 const INVALID_PROOF_BACKOFF: Duration = Duration::from_secs(1);
+/// After this long without a commit, at another height than the peers, their last proofs are compared.
+const COMPARISON_THRESHOLD: Duration = Duration::from_secs(5);
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct ConfigurationFetcher {
     request_count: usize,
     next_request_at: MonotonicTime,
     ignored_until: BTreeMap<ValidatorIndex, MonotonicTime>,
+    last_commit: (Height, MonotonicTime),
+    /// The peers that have sent the proof of a recovery in place of one of this validator's.
+    conflicting_peers: BTreeSet<ValidatorIndex>,
+    pub discarded_height: Option<Height>,
 }
 
 impl ConfigurationFetcher {
     /// Asks the peers in turn.
     pub fn send_request(&mut self, now: MonotonicTime, progress: &Progress, host: &mut impl Host) {
-        let (configuration_number, peers) = (get_proven_number(host), &progress.peer_heights);
-        if configuration_number < progress.configuration_number
-            && now >= self.next_request_at
-            && !peers.is_empty()
-        {
-            let (source, _) = peers[self.request_count % peers.len()];
-            let request = SyncRequest::Configurations { configuration_number };
-            host.send_message(source, SyncMessage::Request(request));
-            self.request_count += 1;
-            self.next_request_at = now + REQUEST_INTERVAL;
+        let (proven_number, peers) = (get_proven_number(host), &progress.peer_heights);
+        if self.last_commit.0 != progress.committed_height || peers.is_empty() {
+            self.last_commit = (progress.committed_height, now);
         }
+        if now < self.next_request_at || peers.is_empty() {
+            return;
+        }
+        let (configuration_number, interval) = if proven_number < progress.configuration_number {
+            (proven_number, REQUEST_INTERVAL)
+        } else if proven_number > 0
+            && now >= self.last_commit.1 + COMPARISON_THRESHOLD
+            && progress.witnessed_height != progress.committed_height
+        {
+            (
+                proven_number.saturating_sub(MAX_CONFIGURATIONS_PER_MESSAGE as u64),
+                COMPARISON_INTERVAL,
+            )
+        } else {
+            return;
+        };
+        let (source, _) = peers[self.request_count % peers.len()];
+        let request = SyncRequest::Configurations { configuration_number };
+        host.send_message(source, SyncMessage::Request(request));
+        self.request_count += 1;
+        self.next_request_at = now + interval;
     }
 
     /// Accepts unrequested proofs too, because a retired validator may be their only holder.
@@ -44,16 +66,49 @@ impl ConfigurationFetcher {
         host: &mut impl Host,
     ) {
         let last_number = proofs.last().map_or(0, |proof| proof.configuration.number);
-        let ignored_until = self.ignored_until.entry(sender).or_default();
-        if last_number > get_proven_number(host)
-            && proofs.len() <= MAX_CONFIGURATIONS_PER_MESSAGE
-            && now >= *ignored_until
+        if proofs.len() > MAX_CONFIGURATIONS_PER_MESSAGE
+            || now < *self.ignored_until.entry(sender).or_default()
         {
+            return;
+        }
+        let has_conflict = self.compare_proofs(sender, proofs, host);
+        if !has_conflict && last_number > get_proven_number(host) {
             host.append_configurations(proofs);
-            if last_number > get_proven_number(host) {
-                *ignored_until = now + INVALID_PROOF_BACKOFF;
+        }
+        if has_conflict || last_number > get_proven_number(host) {
+            self.ignored_until.insert(sender, now + INVALID_PROOF_BACKOFF);
+        }
+    }
+
+    /// Returns whether one of `proofs` differs from the own proof of its configuration. Retired keys
+    /// can forge a recovery, so it counts only once more than `f` of the latest stake has sent one.
+    fn compare_proofs(
+        &mut self,
+        sender: ValidatorIndex,
+        proofs: &[ConfigurationProof],
+        host: &impl Host,
+    ) -> bool {
+        let chain = host.get_configurations();
+        let conflict = proofs.iter().find_map(|proof| {
+            let index = usize::try_from(proof.configuration.number).ok()?.checked_sub(1)?;
+            let own = chain.get_proofs().get(index)?;
+            (own.block.header != proof.block.header)
+                .then(|| (own, proof, &chain.get_contexts()[index]))
+        });
+        if let Some((own, proof, context)) = conflict
+            && !own.is_recovery()
+            && proof.is_recovery()
+            && proof.verify(context).is_ok()
+        {
+            self.conflicting_peers.insert(sender);
+            let validators = &chain.get_latest().validators;
+            let senders =
+                validators.iter_indexes().filter(|it| self.conflicting_peers.contains(it));
+            if validators.sum_stake(senders) >= validators.get_witness_stake() {
+                self.discarded_height = Some(own.block.header.height);
             }
         }
+        conflict.is_some()
     }
 }
 

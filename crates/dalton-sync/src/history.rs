@@ -225,7 +225,9 @@ impl HistoryFetcher {
 fn is_authentic(record: &BlockRecord, host: &impl Host) -> bool {
     let (header, configurations) = (&record.header, host.get_configurations());
     let child = host.read_record(header.height.add_blocks(1));
-    child.is_none_or(|child| child.header.parent_hash == header.get_hash())
+    let may_be_discarded =
+        || configurations.get_proofs().iter().any(|end| end.may_discard_height(header.height));
+    child.map_or_else(|| !may_be_discarded(), |child| child.header.parent_hash == header.get_hash())
         && Digest::hash_value(&record.batches) == header.batches_hash
         && BlockEvents::matches_header(record.events.as_deref(), header)
         && configurations

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dalton_types::{
-    Batch, BlockRecord, CommittedBlock, ConfigurationChain, ConfigurationProof, Height,
-    ValidatorIndex,
+    Batch, BlockRecord, CertifiedHeader, CommittedBlock, ConfigurationChain, ConfigurationProof,
+    Height, ValidatorIndex,
 };
 
 use crate::SyncMessage;
@@ -34,6 +34,14 @@ pub trait Host {
     /// Acts as [`ConfigurationChain::append_proofs`].
     fn append_configurations(&mut self, proofs: &[ConfigurationProof]);
 
+    /// Returns what [`Self::store_ancestry`] has stored. Only a recovered chain needs either.
+    fn read_ancestry(&self, _configuration_number: u64) -> Option<Vec<CertifiedHeader>> {
+        None
+    }
+
+    /// Keeps the ancestry of the recovery that ends a configuration, also once its blocks are pruned.
+    fn store_ancestry(&mut self, _configuration_number: u64, _ancestry: &[CertifiedHeader]) {}
+
     /// Returns the highest height of a stored block, or 0.
     fn get_last_height(&self) -> Height;
 
@@ -59,6 +67,10 @@ pub trait Host {
     fn read_chunk(&self, height: Height, index: u32) -> Option<Bytes>;
 
     fn store_snapshot(&mut self, height: Height, chunks: Vec<Bytes>);
+
+    /// Writes the missing or damaged snapshot at `height` again, from an earlier one and the stored
+    /// blocks, if the host can.
+    fn rebuild_snapshot(&mut self, _height: Height) {}
 
     /// Rebuilds the ledger from the newest snapshot and the blocks after it, and hands it to the
     /// validator.

@@ -10,6 +10,7 @@
 //!
 //! So a crash at any point loses only the download in progress. `docs/state-sync.md` has the limits.
 
+mod ancestry;
 mod configurations;
 mod history;
 mod host;

@@ -34,6 +34,9 @@ pub enum SyncRequest {
     },
     /// Answered by the proofs alone, if there are any.
     Configurations { configuration_number: u64 },
+    /// Answered by [`SyncMessage::Ancestry`] alone, if the peer has that of the recovery that ends
+    /// this configuration.
+    Ancestry { configuration_number: u64 },
 }
 
 /// All of them travel in order, at bulk priority.
@@ -54,6 +57,8 @@ pub enum SyncMessage {
     HistoryEnd {
         last_height: Height,
     },
+    /// From the parent of a recovery block down.
+    Ancestry(Vec<CertifiedHeader>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

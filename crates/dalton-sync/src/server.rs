@@ -39,6 +39,8 @@ pub struct Server {
     offered: Option<(SnapshotId, Vec<Digest>)>,
     /// Set if those digests are missing or wrong.
     offer_retry_at: Option<MonotonicTime>,
+    /// The last stored height at the last attempt to read those digests.
+    attempt_height: Height,
 }
 
 impl Server {
@@ -83,12 +85,16 @@ impl Server {
         &mut self,
         now: MonotonicTime,
         request: SyncRequest,
-        host: &impl Host,
+        host: &mut impl Host,
     ) -> Vec<SyncMessage> {
         let mut messages = Vec::new();
         match request {
             SyncRequest::Configurations { configuration_number } => {
                 messages.extend(list_configurations(configuration_number, host));
+            }
+            SyncRequest::Ancestry { configuration_number } => {
+                messages
+                    .extend(host.read_ancestry(configuration_number).map(SyncMessage::Ancestry));
             }
             SyncRequest::Offer { configuration_number } => {
                 messages.extend(list_configurations(configuration_number, host));
@@ -96,6 +102,12 @@ impl Server {
             }
             SyncRequest::Chunk { height, index } => {
                 let bytes = host.read_chunk(height, index).unwrap_or_default();
+                let is_offered = |(id, digests): &(SnapshotId, Vec<_>)| {
+                    id.height == height && (index as usize) < digests.len()
+                };
+                if bytes.is_empty() && self.offered.as_ref().is_some_and(is_offered) {
+                    self.offer_retry_at.get_or_insert(now + OFFER_RETRY_INTERVAL);
+                }
                 messages.push(SyncMessage::Chunk { height, index, bytes });
             }
             SyncRequest::History { configuration_number, first_height, last_height, skips_gap } => {
@@ -122,12 +134,17 @@ impl Server {
         messages
     }
 
-    fn create_offer(&mut self, now: MonotonicTime, host: &impl Host) -> Option<SnapshotOffer> {
+    fn create_offer(&mut self, now: MonotonicTime, host: &mut impl Host) -> Option<SnapshotOffer> {
         let record = host.read_record(host.get_last_height())?;
         let id = record.header.snapshot;
         if self.offered.as_ref().is_none_or(|(offered_id, _)| *offered_id != id)
             || self.offer_retry_at.is_some_and(|retry_at| now >= retry_at)
         {
+            // A halted chain names no later snapshot, and this may be the only validator with state.
+            let height = record.header.height;
+            if std::mem::replace(&mut self.attempt_height, height) == height {
+                host.rebuild_snapshot(id.height);
+            }
             let digests = hash_chunks(id.height, host).unwrap_or_default();
             let is_valid = SnapshotId::compute_digest(&digests) == id.digest;
             self.offer_retry_at = (!is_valid).then(|| now + OFFER_RETRY_INTERVAL);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dalton_types::{Height, MonotonicTime, ValidatorIndex};
 
+use crate::ancestry::AncestryChecker;
 use crate::configurations::ConfigurationFetcher;
 use crate::history::HistoryFetcher;
 use crate::server::Server;
@@ -24,6 +25,8 @@ pub struct Synchronizer {
     stored_height: Height,
     samples_until_restore: u32,
     server: Server,
+    ancestry: AncestryChecker,
+    is_store_checked: bool,
     configurations: ConfigurationFetcher,
     snapshot: SnapshotFetcher,
     history: HistoryFetcher,
@@ -37,6 +40,8 @@ impl Synchronizer {
             stored_height: host.get_last_height().max(host.get_snapshot_height()),
             samples_until_restore: 0,
             server: Server::default(),
+            ancestry: AncestryChecker::default(),
+            is_store_checked: false,
             configurations: ConfigurationFetcher::default(),
             snapshot: SnapshotFetcher::default(),
             history: HistoryFetcher::default(),
@@ -45,7 +50,17 @@ impl Synchronizer {
 
     pub fn set_progress(&mut self, progress: Progress) {
         self.progress = progress;
+        self.is_store_checked = false;
         self.samples_until_restore = self.samples_until_restore.saturating_sub(1);
+    }
+
+    /// Returns a stored block that an approved chain recovery has discarded. The validator must
+    /// then stop. Call it before the validator serves blocks, and before each [`Self::make_progress`].
+    pub fn find_discarded_height(&mut self, host: &mut impl Host) -> Option<Height> {
+        if !std::mem::replace(&mut self.is_store_checked, true) {
+            self.ancestry.check_store(&self.progress, host);
+        }
+        self.ancestry.discarded_height.or(self.configurations.discarded_height)
     }
 
     pub fn handle_message(
@@ -60,7 +75,10 @@ impl Synchronizer {
             SyncMessage::Configurations(proofs) => {
                 self.configurations.handle_proofs(now, sender, &proofs, host)
             }
+            SyncMessage::Ancestry(ancestry) => self.ancestry.handle_ancestry(&ancestry, host),
             SyncMessage::Offer(offer) => {
+                let offer =
+                    offer.filter(|_| !self.ancestry.is_ledger_unproven(&self.progress, host));
                 self.snapshot.handle_offer(now, sender, offer, &self.progress, host);
             }
             SyncMessage::Chunk { height, index, bytes } => {
@@ -90,6 +108,18 @@ impl Synchronizer {
     ) -> Option<MonotonicTime> {
         self.server.send_due_messages(now, host);
         self.configurations.send_request(now, &self.progress, host);
+        self.ancestry.send_request(now, &self.progress, host);
+        if self.ancestry.is_ledger_unproven(&self.progress, host) {
+            return self.server.get_deadline();
+        }
+        // Blocks that a recovery may have discarded are fetched only from the recovery block down.
+        let committed_height = self.progress.committed_height;
+        let heights = [committed_height, committed_height.add_blocks(1), self.stored_height];
+        for end in host.get_configurations().get_proofs().iter() {
+            if heights.iter().any(|&height| end.may_discard_height(height)) {
+                self.stored_height = self.stored_height.max(end.block.header.height);
+            }
+        }
         if self.stored_height > self.progress.committed_height
             && self.samples_until_restore == 0
             && self.can_restore(host)

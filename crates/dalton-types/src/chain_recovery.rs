@@ -7,12 +7,28 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{Height, Nonce, SealingKey, Timestamp, ValidatorIndex, View};
+use crate::{Height, Nonce, SNAPSHOT_DISTANCE_BLOCKS, SealingKey, Timestamp, ValidatorIndex, View};
 
 impl View {
     /// The view of a recovery's approvals. A running validator never enters it.
     pub const RECOVERY: Self = Self(u64::MAX);
+
+    /// Each further round of approvals has the next lower view.
+    pub fn from_recovery_round(round: u32) -> Self {
+        Self(Self::RECOVERY.0 - u64::from(round))
+    }
+
+    pub fn get_recovery_round(self) -> Option<u32> {
+        (Self::RECOVERY.0 - self.0).try_into().ok()
+    }
+
+    pub fn is_recovery(self) -> bool {
+        self.get_recovery_round().is_some()
+    }
 }
+
+/// The most prepared blocks below a recovery block. A validator executes half as many.
+pub const MAX_APPROVED_ANCESTOR_COUNT: usize = SNAPSHOT_DISTANCE_BLOCKS as usize - 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHeader, CertificateError, CertifiedHeader, ChainContext, Configuration, Digest};
+use crate::{
+    BlockHeader, CertificateError, CertifiedHeader, ChainContext, Configuration, Digest, Height,
+    MAX_APPROVED_ANCESTOR_COUNT,
+};
 
 /// Proves to whoever trusts one configuration what the next one is.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -36,7 +39,23 @@ impl ConfigurationProof {
     /// Returns whether `header` is the last block of the previous configuration or could precede it.
     pub fn covers_header(&self, header: &BlockHeader) -> bool {
         let last = &self.block.header;
+        if self.is_recovery() && header.height.add_blocks(1) == last.height {
+            return header.get_hash() == last.parent_hash;
+        }
         header == last || (header.height < last.height && header.time_ms < last.time_ms)
+    }
+
+    /// Returns whether a chain recovery has approved the block, instead of consensus.
+    pub fn is_recovery(&self) -> bool {
+        self.block.proof.votes.target.view.is_recovery()
+    }
+
+    /// Returns whether a recovery may have replaced a committed block at `height` that
+    /// [`Self::covers_header`] accepts. Only the hashes of the blocks above it can tell.
+    pub fn may_discard_height(&self, height: Height) -> bool {
+        let last_height = self.block.header.height;
+        let first_height = last_height.subtract_blocks(MAX_APPROVED_ANCESTOR_COUNT as u64);
+        self.is_recovery() && (first_height..last_height.subtract_blocks(1)).contains(&height)
     }
 
     /// Two proofs of one change can differ in their votes.

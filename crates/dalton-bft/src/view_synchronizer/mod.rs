@@ -192,7 +192,7 @@ impl ViewSynchronizer {
         let header = &last_record.header;
         let is_continued = header.ends_epoch
             && header.next_configuration_hash == header.configuration_hash
-            && last_record.proof.votes.target.view != View::RECOVERY;
+            && !last_record.proof.votes.target.view.is_recovery();
         self.continued = is_continued.then(|| {
             // After a restart or a state sync, only the certificate shows a view of that epoch.
             let certified_view = last_record.proof.votes.target.view;

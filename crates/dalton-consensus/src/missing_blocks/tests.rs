@@ -53,6 +53,26 @@ fn only_the_next_block_with_its_own_votes_and_a_valid_proof_is_accepted() {
     }
 }
 
+#[test]
+fn a_block_that_a_known_recovery_may_have_discarded_is_not_accepted() {
+    use dalton_types::{CertifiedHeader, ConfigurationProof, View};
+    for (view, is_accepted) in [(View(0), true), (View::RECOVERY, false)] {
+        let Harness { keys, env, mut chain } = create_lagging_harness();
+        let first = keys.commit_block(&keys.context.genesis_header, Vec::new()).record;
+        let second = keys.commit_block(&first.header, Vec::new()).record;
+        let mut last = keys.commit_block(&second.header, Vec::new()).record;
+        Arc::make_mut(&mut last.proof.votes).target.view = view;
+        let block = CertifiedHeader { header: last.header, proof: last.proof };
+        let configuration = keys.context.get_configuration();
+        chain.configuration_proofs = [ConfigurationProof { block, configuration }].into();
+        let (header, time_votes, proof) = (first.header, first.time_votes, Some(first.proof));
+        let block = StoredBlock { header, time_votes, proof };
+        let accepted =
+            MissingBlocks::default().accept_block(&env, &chain, ValidatorIndex(1), block);
+        assert_eq!(accepted.is_some(), is_accepted, "{view:?}");
+    }
+}
+
 /// Returns the requested heights with their sources.
 fn request_heights(harness: &mut Harness, missing: &mut MissingBlocks) -> Vec<(u64, u16)> {
     missing.request_blocks(&mut harness.env, &mut harness.chain, &mut Fetcher::default());

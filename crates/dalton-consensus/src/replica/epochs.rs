@@ -15,7 +15,7 @@ use dalton_types::{
 };
 
 use super::Replica;
-use crate::Message;
+use crate::{Message, describe_discarded_block};
 
 impl<A: Application> Replica<A> {
     /// Returns whether this validator votes only once a `Rejoin` of its own has ended the epoch.
@@ -42,11 +42,7 @@ impl<A: Application> Replica<A> {
     /// vote again. So its votes commit the block, which is in the logs of a quorum.
     fn accept_configuration_proof(&mut self) {
         if self.chain.is_beyond_term(&self.chain.tree.committed_header) {
-            return self.halt(format!(
-                "block {} is committed here, but an approved chain recovery has discarded it; keep \
-                 the data directory as evidence, and start on an empty one",
-                self.chain.get_committed_height()
-            ));
+            return self.halt(describe_discarded_block(self.chain.get_committed_height()));
         }
         let number = self.env.identity.context.configuration_number as usize;
         if let Some(proof) = self.chain.configuration_proofs.get(number) {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use dalton_bft::{ProposalId, TallyOutcome, ViewChangeReason};
 use dalton_types::replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{
-    Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, ValidatorIndex, View,
-    Vote, VoteContent, VoteTarget,
+    Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, ValidatorIndex, Vote,
+    VoteContent, VoteTarget,
 };
 
 use super::Replica;
@@ -185,7 +185,7 @@ impl<A: Application> Replica<A> {
     /// Acts on a verified certificate.
     pub(super) fn accept_certificate(&mut self, certificate: Arc<QuorumCertificate>) {
         let target = certificate.target;
-        if target.view > self.chain.rules.get_view() && target.view != View::RECOVERY {
+        if target.view > self.chain.rules.get_view() && !target.view.is_recovery() {
             self.enter_view(target.view);
         }
         self.chain.rules.record_certificate(&certificate);

@@ -8,8 +8,8 @@ use dalton_consensus::block_rule::can_follow_parent;
 use dalton_ledger::Ledger;
 use dalton_types::{
     Application, BlockBody, BlockHeader, BlockInput, BlockRecord, BlockVotes, ChainContext,
-    ChainRecovery, CommitProof, CommittedBlock, Derivation, Phase, QuorumCertificate,
-    SNAPSHOT_DISTANCE_BLOCKS, decode_and_check_batches, restrict_batches,
+    ChainRecovery, CommitProof, CommittedBlock, Derivation, MAX_APPROVED_ANCESTOR_COUNT, Phase,
+    QuorumCertificate, decode_and_check_batches, restrict_batches,
 };
 
 use super::files::create_target;
@@ -17,8 +17,7 @@ use super::local::LocalValidator;
 use super::{RecoveryError, RecoveryEvidence, Result};
 
 pub const MAX_PROPOSAL_COUNT: usize = 4096;
-/// The most prepared blocks below a recovery block. A validator executes half as many.
-pub const MAX_CHAIN_LENGTH: usize = SNAPSHOT_DISTANCE_BLOCKS as usize - 2;
+pub const MAX_CHAIN_LENGTH: usize = MAX_APPROVED_ANCESTOR_COUNT;
 
 pub struct PreparedBlock {
     /// Its proof has no signers yet.

@@ -3,18 +3,19 @@
 use std::fs;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use dalton_client::files;
 use dalton_consensus::Message;
 use dalton_node::chain_recovery::*;
+use dalton_node::{Node, NodeOptions};
 use dalton_types::*;
-use dalton_validator::{Action, PeerMessage, StateMachine};
+use dalton_validator::{Action, Event, PeerMessage, StateMachine};
 
 use crate::harness::{
     Cluster, assert_same_position, commit_transaction, get_unix_time_ms, wait_until,
 };
-use crate::interception::{assert_log_is_kept, replace_actions};
+use crate::interception::{assert_log_is_kept, drop_events, replace_actions};
 
 fn copy_file<File: RecoveryFile>(file: &File) -> File {
     decode(&encode(file)).unwrap()
@@ -131,6 +132,65 @@ impl Cluster {
         self.stop_running_nodes();
     }
 
+    /// Runs the validators until each has prepared the block at `prepared_height`. They send no commit
+    /// vote above `committed_height`.
+    async fn prepare_blocks(
+        &mut self,
+        indexes: Range<usize>,
+        committed_height: Height,
+        prepared_height: Height,
+    ) {
+        let finished_count = Arc::new(AtomicUsize::new(0));
+        for index in indexes.clone() {
+            let (finished_count, mut is_finished) = (finished_count.clone(), false);
+            let wrap_validator = replace_actions(move |validator| {
+                loop {
+                    let action = validator.poll_action()?;
+                    match &action {
+                        Action::Broadcast(PeerMessage::Consensus(Message::Vote(vote)))
+                        | Action::Send {
+                            message: PeerMessage::Consensus(Message::Vote(vote)),
+                            ..
+                        } if vote.phase == Phase::Commit
+                            && vote.target.height > committed_height =>
+                        {
+                            if vote.target.height >= prepared_height && !is_finished {
+                                is_finished = true;
+                                finished_count.fetch_add(1, Relaxed);
+                            }
+                        }
+                        _ => return Some(action),
+                    }
+                }
+            });
+            self.start_node(index, Some(wrap_validator));
+        }
+        wait_until(async || finished_count.load(Relaxed) == indexes.len()).await;
+        for index in indexes {
+            self.wait_for_height(index, committed_height).await;
+        }
+        self.stop_running_nodes();
+    }
+
+    /// Validator 3 commits block 1. The others then recover with prepared blocks from height 1 on,
+    /// and run until a header names a snapshot.
+    async fn recover_above_absent_validator(keeps_block: bool) -> Self {
+        let mut cluster =
+            Self::create(4, |genesis| genesis.parameters.snapshot_interval_blocks = 16);
+        cluster.prepare_blocks(0..4, Height(1), Height(4)).await;
+        if !keeps_block {
+            for index in 0..3 {
+                cluster.delete_data_directory(index);
+                dalton_node::init_node(&cluster.configs[index]).unwrap();
+            }
+            cluster.prepare_blocks(0..3, Height(0), Height(4)).await;
+        }
+        cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
+        cluster.start_nodes(0..3).await;
+        cluster.wait_for_height(0, Height(SNAPSHOT_DISTANCE_BLOCKS + 40)).await;
+        cluster
+    }
+
     fn damage_stored_copies(&self, index: usize, transaction: &Transaction) {
         let path = self.configs[index].data_directory.join("data/000000000000");
         let mut bytes = fs::read(&path).unwrap();
@@ -239,6 +299,34 @@ async fn a_validator_halts_if_a_recovery_has_discarded_its_committed_blocks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_validator_halts_if_a_recovery_has_replaced_a_block_below_the_recovery_block() {
+    let mut cluster = Cluster::recover_above_absent_validator(false).await;
+    cluster.start_node(3, None);
+    let expected_cause = "block 1 is committed here, but an approved chain recovery has discarded";
+    let error = cluster.wait_for_failure(3).await.to_string();
+    assert!(error.contains(expected_cause), "{error}");
+
+    // It needs no peer to remember that, and opens no client port.
+    cluster.stop_running_nodes();
+    let options = NodeOptions {
+        peer_socket: Some(cluster.peer_sockets[3].try_clone().unwrap()),
+        client_listener: Some(cluster.client_listeners[3].try_clone().unwrap()),
+        ..NodeOptions::default()
+    };
+    let error = Node::start(&cluster.configs[3], options).err().unwrap().to_string();
+    assert!(error.contains(expected_cause), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_whose_last_block_is_kept_follows_a_recovery() {
+    let mut cluster = Cluster::recover_above_absent_validator(true).await;
+    cluster.start_node(3, Some(assert_log_is_kept()));
+    cluster.wait_for_height(3, Height(SNAPSHOT_DISTANCE_BLOCKS + 40)).await;
+    cluster.stop_node(2);
+    cluster.commit_transfers(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_a_quorum_of_distinct_valid_approvals_is_installed() {
     let cluster = Cluster::create(4, |_| {});
     assert_refused(propose_recovery(&cluster.configs[0], cluster.export_reports(0..2)), "needs 3");
@@ -339,6 +427,51 @@ async fn empty_disks_sync_a_snapshot_from_a_single_survivor() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_survivor_rebuilds_the_snapshot_that_its_last_block_names() {
+    let mut cluster =
+        Cluster::create(4, |genesis| genesis.parameters.snapshot_interval_blocks = 16);
+    cluster.start_nodes(0..4).await;
+    cluster.wait_for_height(3, Height(SNAPSHOT_DISTANCE_BLOCKS + 40)).await;
+    (0..3).for_each(|index| cluster.stop_node(index));
+    cluster.wait_for_status(3, |status| !status.is_available).await;
+    cluster.stop_node(3);
+    // As after `archive restore`, only an old snapshot and the one of the replay exist.
+    let directory = cluster.configs[3].data_directory.join("snapshots");
+    let mut paths = Vec::from_iter(fs::read_dir(directory).unwrap().map(|it| it.unwrap().path()));
+    paths.sort();
+    paths[1..].iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.start_node(3, None);
+    let height = cluster.wait_for_status(3, |_| true).await.committed_height;
+    cluster.delete_data_directory(0);
+    // A restored validator has no blocks from height 1 either.
+    let drop_blocks = drop_events(|_, event| {
+        matches!(event, Event::Message { message: PeerMessage::Consensus(Message::Block(_)), .. })
+    });
+    cluster.start_node(0, Some(drop_blocks));
+    cluster.wait_for_height(0, height.subtract_blocks(SNAPSHOT_DISTANCE_BLOCKS + 15)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_share_that_the_ledger_reveals_is_not_lost() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let has_key = Arc::new(AtomicBool::new(false));
+    let observed = has_key.clone();
+    let observe_ledger = drop_events(move |validator, _| {
+        observed.store(!validator.get_ledger().get_sealing_state().keys.is_empty(), Relaxed);
+        false
+    });
+    cluster.start_node(0, Some(observe_ledger));
+    cluster.start_nodes(1..3).await;
+    wait_until(async || has_key.load(Relaxed)).await;
+    cluster.stop_running_nodes();
+    (2..4).for_each(|index| cluster.delete_data_directory(index));
+    assert_eq!(cluster.propose_from_reports(0..4).recovery.lost_sealing_keys, []);
+    // A log is no evidence of a share.
+    fs::remove_file(cluster.configs[1].data_directory.join("sealing/secrets")).unwrap();
+    assert_eq!(cluster.propose_from_reports(0..4).recovery.lost_sealing_keys.len(), 1);
+}
+
 impl Cluster {
     fn sign_update(&self, change: ConfigurationChange) -> Transaction {
         let configuration_hash = self.chain.context.configuration_hash;
@@ -436,8 +569,7 @@ fn an_export_with_an_unknown_key_does_not_wait_for_stopped_validators() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "validator 3 does not halt")]
-async fn known_issue_a_validator_halts_if_a_recovery_has_discarded_its_configuration() {
+async fn a_validator_halts_if_a_recovery_has_discarded_its_configuration() {
     let mut cluster = Cluster::start(4).await;
     let change = ConfigurationChange::SetStake { index: ValidatorIndex(0), stake: Stake(2) };
     commit_transaction(&cluster.create_client(), cluster.sign_update(change)).await;
@@ -447,8 +579,6 @@ async fn known_issue_a_validator_halts_if_a_recovery_has_discarded_its_configura
     cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
     cluster.start_nodes(0..3).await;
     cluster.start_node(3, None);
-    let timeout = std::time::Duration::from_secs(10);
-    let result = tokio::time::timeout(timeout, cluster.wait_for_failure(3)).await;
-    let error = result.expect("validator 3 does not halt").to_string();
+    let error = cluster.wait_for_failure(3).await.to_string();
     assert!(error.contains("recovery has discarded it"), "{error}");
 }

@@ -264,7 +264,7 @@ fn add_block(
     let stake_text = format!("{} validators, stake {signed_stake} of {total_stake}", signers.len());
     report.add_field("Signed by", stake_text, "signed_stake", signed_stake);
     let boundaries = configurations.iter().map(|proof| proof.block.proof.votes.target);
-    if let Some(last) = boundaries.filter(|it| it.view == dalton_types::View::RECOVERY).max() {
+    if let Some(last) = boundaries.filter(|it| it.view.is_recovery()).max() {
         let text =
             format!("last at height {}, approved by over two thirds of the stake", last.height);
         report.add_field("Chain recovery", text, "last_recovery_height", last.height);
