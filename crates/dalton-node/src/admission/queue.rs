@@ -106,7 +106,10 @@ impl Queue {
                     }
                     TURN_COST / item_cost
                 });
-                group_cost += item_count * item_cost;
+                let taken = &group[group.len() - item_count..];
+                let signature_count: usize =
+                    taken.iter().map(|it| it.transaction.iter_signatures().len()).sum();
+                group_cost += item_count * (item_cost - 1) + signature_count;
             }
         }
         let ordinary = group.iter().filter(|submission| get_queue_index(submission) == ORDINARY);

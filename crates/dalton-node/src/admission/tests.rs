@@ -246,3 +246,14 @@ fn groups_are_few_and_the_last_starts_just_before_the_flush() {
     assert!(group_times.len() <= 12, "{} groups", group_times.len());
     assert!(deadline - *group_times.last().unwrap() <= MIN_GROUP_INTERVAL);
 }
+
+#[test]
+fn a_group_counts_every_signature_of_a_transaction() {
+    let mut fixture = Fixture::new();
+    let keys =
+        [(); dalton_types::MAX_KEYS_PER_ACCOUNT].map(|()| dalton_types::PrivateKey::generate());
+    let signers = keys.each_ref().map(|key| key as &dyn dalton_types::Signer);
+    let transaction = Transaction::sign_jointly(&signers, fixture.sign_bid().get_body().clone());
+    fixture.queue_transactions(&fixture.connect_from(1), &vec![transaction; MAX_GROUP_COST]);
+    assert_eq!(fixture.take_group([0; 2]).len() * keys.len(), MAX_GROUP_COST);
+}
