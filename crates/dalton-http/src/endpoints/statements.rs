@@ -10,7 +10,7 @@ use dalton_client_protocol::{
     MAX_STATEMENT_ENTRIES_PER_PAGE, Query, Reply, Request, StatementCursor, StatementEntry,
     StatementLine, StatementPage, encode_frame,
 };
-use dalton_types::{BookedBalance, PublicKey, Timestamp};
+use dalton_types::{BookedBalance, PublicKey, Timestamp, get_encoded_size};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -22,6 +22,8 @@ use crate::session::{Session, describe_unexpected_response};
 
 /// In JSON, each certificate repeats its header and votes.
 const MAX_CERTIFICATES_PER_PAGE: u32 = 256;
+/// Each also repeats the configuration proofs. A page ends with the entry whose proofs reach this sum.
+const PAGE_PROOF_BYTES: usize = 4 << 20;
 /// One write of a stream ends with the event that reaches this size.
 const CHUNK_BYTES: usize = 48 << 10;
 
@@ -75,9 +77,18 @@ pub async fn list_account_entries(
     EntriesParameters { public_key, start_ms, skipped_count, end_ms }: EntriesParameters,
 ) -> Result<EntriesAnswer, ApiError> {
     let start = StatementCursor { time_ms: start_ms, skipped_count };
-    let StatementPage { mut entries, next, is_last } =
+    let StatementPage { mut entries, mut next, mut is_last } =
         gateway.read_page(public_key, start, end_ms, MAX_CERTIFICATES_PER_PAGE).await?;
-    entries.iter_mut().try_for_each(|entry| gateway.add_configurations(entry))?;
+    let mut proof_bytes = 0;
+    for index in 0..entries.len() {
+        if proof_bytes >= PAGE_PROOF_BYTES {
+            (next, is_last) = (entries[index].get_position(), false);
+            entries.truncate(index);
+            break;
+        }
+        proof_bytes += get_encoded_size(&gateway.find_proofs(entries[index].get_block())?);
+        gateway.add_configurations(&mut entries[index])?;
+    }
     Ok(EntriesAnswer {
         entries,
         next_start_ms: next.time_ms,
