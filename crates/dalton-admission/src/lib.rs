@@ -7,11 +7,22 @@
 mod budget;
 mod fair_queue;
 mod listener;
+mod memory;
 mod origin;
 mod slots;
+mod socket;
+mod task;
+mod usage;
 
 pub use budget::{Reservation, SharedBudget};
 pub use fair_queue::{FairQueue, QueueItem};
 pub use listener::{ConnectionPermit, EXTRA_DESCRIPTOR_COUNT, Listener};
-pub use origin::{HTTP_BLOCKS_PER_ADDRESS, Origin, Origins, Penalty, RequestGuard, Resource};
+pub use memory::{DECODED_SIZE_FACTOR, MEMORY_BUDGET_BYTES, MemoryReservation};
+pub use origin::{
+    HTTP_BLOCKS_PER_ADDRESS, LARGE_BODY_BYTES_PER_ADDRESS, Origin, Origins, Penalty, RequestGuard,
+    Resource,
+};
 pub use slots::{Slot, Slots};
+pub use socket::{ClientSocket, UnparsedInput};
+pub use task::Thread;
+pub use usage::Usage;

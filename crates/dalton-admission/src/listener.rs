@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use crate::{Origin, Origins, Slot, Slots};
+use crate::{ClientSocket, Origin, Origins, Slot, Slots, Thread};
 
 const LISTEN_BACKLOG: i32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -54,7 +54,7 @@ impl Listener {
         })
     }
 
-    pub async fn accept_connection(&self) -> (TcpStream, ConnectionPermit) {
+    pub async fn accept_connection(&self) -> (ClientSocket, ConnectionPermit) {
         loop {
             let descriptor = self
                 .descriptors
@@ -67,20 +67,29 @@ impl Listener {
                 continue;
             };
             let origin = self.origins.create_origin(address.ip(), Instant::now());
+            let Ok(socket) = ClientSocket::new(stream, &origin) else { continue };
             let slot = self.slots.acquire_slot(&origin);
             let is_refused = slot.is_none();
             if let Some(slot) = slot.or_else(|| self.refusal_slots.acquire_slot(&origin)) {
-                return (stream, ConnectionPermit { origin, is_refused, slot, descriptor });
+                return (socket, ConnectionPermit { origin, is_refused, slot, descriptor });
             }
         }
     }
 }
 
 impl ConnectionPermit {
-    /// Runs `connection`, which must own the socket, until it ends or is evicted.
-    pub async fn run_connection(self, connection: impl Future) {
+    /// Runs `connection`, which must own the socket, until it ends or is evicted. The result must
+    /// be spawned on `thread`.
+    pub fn run_connection(
+        self,
+        thread: Thread,
+        connection: impl Future,
+    ) -> impl Future<Output = ()> {
+        let connection = self.origin.run_task(thread, connection);
         let lifetime = if self.is_refused { REFUSAL_TIMEOUT } else { Duration::MAX };
-        let _ = timeout(lifetime, self.slot.run_until_evicted(connection)).await;
-        drop(self.descriptor);
+        async move {
+            let _ = timeout(lifetime, self.slot.run_until_evicted(connection)).await;
+            drop(self.descriptor);
+        }
     }
 }

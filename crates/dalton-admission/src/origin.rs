@@ -11,9 +11,13 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::Thread;
+use crate::memory::MemoryBudget;
 
 const FREE_DEBT: Duration = Duration::from_secs(2);
 const MAX_DEBT: Duration = Duration::from_secs(6);
@@ -66,6 +70,8 @@ pub enum Resource {
     LargeSubmissionBytes,
     /// Replaces the previous three for a body with a bid or withdrawal.
     BidSubmissionBytes,
+    /// HTTP request and response bodies that are too large to be exempt.
+    LargeBodyBytes,
     QueryRead,
     QueryStart,
     /// A query in the queue of the protocol thread.
@@ -73,13 +79,24 @@ pub enum Resource {
     BlockLoad,
     /// A block that the HTTP gateway has requested and not yet encoded.
     HttpBlock,
+    /// An entry in the queue of one of a validator's disk threads.
+    CertificateDisk,
+    QueryDisk,
+    SearchDisk,
+    ArchiveDisk,
+    AccountDisk,
+    /// One of an archive's lookup slots, held or awaited.
+    ArchiveLookup,
     ArchiveStore,
 }
 
 /// The concurrent turns of one address at [`Resource::HttpBlock`].
 pub const HTTP_BLOCKS_PER_ADDRESS: usize = 8;
+/// Those at [`Resource::LargeBodyBytes`].
+pub const LARGE_BODY_BYTES_PER_ADDRESS: usize = 128 << 20;
 /// The concurrent turns of one address. Every other resource has one.
-const TURN_COUNTS: [(Resource, usize); 7] = [
+const TURN_COUNTS: [(Resource, usize); 9] = [
+    (Resource::LargeBodyBytes, LARGE_BODY_BYTES_PER_ADDRESS),
     (Resource::AnnouncedBodyBytes, 32 << 20),
     (Resource::QueuedSubmissionBytes, 64 << 20),
     (Resource::SmallSubmissionBytes, 8 << 20),
@@ -88,12 +105,17 @@ const TURN_COUNTS: [(Resource, usize); 7] = [
     // One round of the protocol thread.
     (Resource::Inspection, 16),
     (Resource::HttpBlock, HTTP_BLOCKS_PER_ADDRESS),
+    // Three quarters of the slots.
+    (Resource::ArchiveLookup, 12),
 ];
 
 struct Source {
     address: IpAddr,
     debt_ends_at: Mutex<Instant>,
     turns: [Arc<Semaphore>; Resource::ArchiveStore as usize + 1],
+    /// Each guards the time that the address has used since it last skipped a round.
+    thread_turns: [tokio::sync::Mutex<Duration>; Thread::HttpWorker as usize + 1],
+    memory_budget: Arc<Mutex<MemoryBudget>>,
 }
 
 #[derive(Default)]
@@ -104,7 +126,10 @@ struct Sources {
 
 /// The addresses that have a connection or a debt, on any of a node's ports.
 #[derive(Clone, Default)]
-pub struct Origins(Arc<Mutex<Sources>>);
+pub struct Origins {
+    sources: Arc<Mutex<Sources>>,
+    memory_budget: Arc<Mutex<MemoryBudget>>,
+}
 
 impl Origins {
     /// Returns the origin of a new connection. An IPv6 /64 prefix counts as one address.
@@ -113,7 +138,7 @@ impl Origins {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         };
-        let mut sources = self.0.lock();
+        let mut sources = self.sources.lock();
         if sources.by_address.len() >= MIN_SWEEP_ADDRESS_COUNT + 2 * sources.count_after_sweep {
             sources.by_address.retain(|_, source| {
                 Arc::strong_count(source) > 1 || *source.debt_ends_at.lock() > now
@@ -129,6 +154,8 @@ impl Origins {
                 address,
                 debt_ends_at: now.into(),
                 turns: std::array::from_fn(create_turns),
+                thread_turns: Default::default(),
+                memory_budget: self.memory_budget.clone(),
             })
         };
         let connection_id = SEQUENCE.fetch_add(1, Relaxed);
@@ -139,6 +166,7 @@ impl Origins {
             valid_signature_count: 0.into(),
             request_count: 0.into(),
             last_activity: connection_id.into(),
+            eviction: CancellationToken::new(),
         }))
     }
 }
@@ -150,6 +178,7 @@ struct Connection {
     valid_signature_count: AtomicUsize,
     request_count: AtomicUsize,
     last_activity: AtomicU64,
+    eviction: CancellationToken,
 }
 
 /// One TCP connection of a client. Clones share its state.
@@ -171,8 +200,25 @@ impl Origin {
         self.0.id
     }
 
-    pub(crate) fn get_address(&self) -> IpAddr {
+    pub fn get_address(&self) -> IpAddr {
         self.0.source.address
+    }
+
+    /// Returns whether the memory budget has evicted the connection.
+    pub fn is_evicted(&self) -> bool {
+        self.0.eviction.is_cancelled()
+    }
+
+    pub(crate) fn get_eviction_token(&self) -> &CancellationToken {
+        &self.0.eviction
+    }
+
+    pub(crate) fn lock_memory_budget(&self) -> MutexGuard<'_, MemoryBudget> {
+        self.0.source.memory_budget.lock()
+    }
+
+    pub(crate) fn get_thread_turn(&self, thread: Thread) -> &tokio::sync::Mutex<Duration> {
+        &self.0.source.thread_turns[thread as usize]
     }
 
     pub fn add_penalty(&self, penalty: Penalty, now: Instant) {

@@ -1,5 +1,6 @@
 //! A limit on long-lived holders, such as connections and streams, which a newcomer can displace.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -7,7 +8,10 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::Origin;
+use crate::{Origin, Usage};
+
+/// Bounds the work for one newcomer. Successive newcomers examine successive holders.
+const MAX_EXAMINED_COUNT: usize = 256;
 
 struct Holder {
     origin: Origin,
@@ -16,9 +20,28 @@ struct Holder {
 }
 
 #[derive(Default)]
+struct Holders {
+    by_id: BTreeMap<u64, Holder>,
+    next_examined_id: u64,
+}
+
+impl Holders {
+    /// Returns the id of the least active of the examined holders, and whether it has a request.
+    fn select_holder(&mut self) -> Option<(u64, bool)> {
+        let start_id = self.next_examined_id;
+        let holders = self.by_id.range(start_id..).chain(self.by_id.range(..start_id));
+        let ranks = holders.take(MAX_EXAMINED_COUNT).map(|(&id, Holder { origin, .. })| {
+            self.next_examined_id = id + 1;
+            (origin.has_request(), origin.get_last_activity(), id)
+        });
+        ranks.min().map(|(has_request, _, id)| (id, has_request))
+    }
+}
+
+#[derive(Default)]
 struct State {
-    holders: HashMap<IpAddr, HashMap<u64, Holder>>,
-    holder_count: usize,
+    holders: HashMap<IpAddr, Holders>,
+    usage: Usage,
     next_id: u64,
 }
 
@@ -52,29 +75,27 @@ impl Slots {
     /// slots, or of the newcomer's own address if that would then have the most.
     pub fn acquire_slot(&self, origin: &Origin) -> Option<Slot> {
         let (mut state, address) = (self.state.lock(), origin.get_address());
-        if state.holder_count >= self.capacity {
-            let (&evicted_address, holders) =
-                state.holders.iter().max_by_key(|(other, holders)| {
-                    let is_own = **other == address;
-                    (holders.len() + usize::from(is_own), is_own)
-                })?;
-            let (&id, holder) = holders.iter().min_by_key(|(_, Holder { origin, .. })| {
-                (origin.has_request(), origin.get_last_activity())
-            })?;
-            let can_interrupt =
-                if evicted_address == address { self.is_preemptive } else { holders.len() > 1 };
-            if holder.origin.has_request() && !can_interrupt {
+        if state.usage.get_total_amount() >= self.capacity {
+            let largest_address = state.usage.find_largest_user()?;
+            let largest_count = state.usage.get_amount(largest_address);
+            let is_own = state.usage.get_amount(address) + 1 >= largest_count
+                && state.holders.contains_key(&address);
+            let evicted_address = if is_own { address } else { largest_address };
+            let (id, has_request) = state.holders.get_mut(&evicted_address)?.select_holder()?;
+            let can_interrupt = if is_own { self.is_preemptive } else { largest_count > 1 };
+            if has_request && !can_interrupt {
                 return None;
             }
             state.remove_holder(evicted_address, id);
         }
         let ((sender, eviction), id) = (oneshot::channel(), state.next_id);
         state.next_id += 1;
-        state.holder_count += 1;
+        state.usage.replace_amount(address, 0, 1);
         state
             .holders
             .entry(address)
             .or_default()
+            .by_id
             .insert(id, Holder { origin: origin.clone(), _eviction: sender });
         origin.record_activity();
         Some(Slot { slots: self.clone(), address, id, eviction })
@@ -84,8 +105,8 @@ impl Slots {
 impl State {
     fn remove_holder(&mut self, address: IpAddr, id: u64) {
         if let Some(holders) = self.holders.get_mut(&address) {
-            self.holder_count -= usize::from(holders.remove(&id).is_some());
-            if holders.is_empty() {
+            self.usage.replace_amount(address, usize::from(holders.by_id.remove(&id).is_some()), 0);
+            if holders.by_id.is_empty() {
                 self.holders.remove(&address);
             }
         }

@@ -1,5 +1,8 @@
 //! Frames: the payload's length as 4 little-endian bytes, then one Borsh value.
 
+use std::future::poll_fn;
+use std::pin::pin;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -35,12 +38,20 @@ pub struct FrameReader<R> {
     limit_bytes: usize,
     /// Follows the size of recent reads, so that an idle connection has a small buffer.
     read_bytes: usize,
+    /// The greatest capacity of `buffer`, which includes the frames that it has returned.
+    allocated_bytes: usize,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// `limit_bytes` is [`super::MAX_REQUEST_BYTES`] or [`super::MAX_RESPONSE_BYTES`].
     pub fn new(source: R, limit_bytes: usize) -> Self {
-        Self { source, buffer: BytesMut::new(), limit_bytes, read_bytes: MIN_READ_BYTES }
+        Self {
+            source,
+            buffer: BytesMut::new(),
+            limit_bytes,
+            read_bytes: MIN_READ_BYTES,
+            allocated_bytes: 0,
+        }
     }
 
     /// Reads the peer's first frame and checks it against `own`.
@@ -57,6 +68,26 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Waits for the next frame. The end of the stream is [`ProtocolError::Closed`].
     pub async fn read_frame<T: BorshDeserialize>(&mut self) -> Result<T, ProtocolError> {
         self.read_limited_frame(self.limit_bytes).await
+    }
+
+    /// Like [`Self::read_frame`], but frees a mostly empty buffer before it waits and after a large
+    /// frame. It passes each new size of the buffer to `count_buffer`.
+    pub async fn read_counted_frame<T: BorshDeserialize>(
+        &mut self,
+        mut count_buffer: impl FnMut(usize),
+    ) -> Result<T, ProtocolError> {
+        poll_fn(|context| {
+            let poll = pin!(self.read_frame()).poll(context);
+            if (poll.is_pending() || self.allocated_bytes > MAX_READ_BYTES)
+                && self.allocated_bytes > 4 * self.buffer.len()
+            {
+                self.buffer = self.buffer[..].into();
+                self.allocated_bytes = self.buffer.capacity();
+            }
+            count_buffer(self.allocated_bytes);
+            poll
+        })
+        .await
     }
 
     /// Returns the next frame if it has already been received, without I/O.
@@ -78,6 +109,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 return Ok(message);
             }
             self.buffer.reserve(self.read_bytes.min(self.limit_bytes));
+            self.allocated_bytes = self.allocated_bytes.max(self.buffer.capacity());
             match self.source.read_buf(&mut self.buffer).await? {
                 0 => return Err(ProtocolError::Closed),
                 count => self.read_bytes = (2 * count).clamp(MIN_READ_BYTES, MAX_READ_BYTES),

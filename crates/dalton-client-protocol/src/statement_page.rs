@@ -248,6 +248,11 @@ impl PageBuilder {
         Self { entries: Vec::new(), start, max_entry_count, size_bytes: 0, overflow_position: None }
     }
 
+    /// Returns about the size of the page's encoding.
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
     pub fn has_overflowed(&self) -> bool {
         self.overflow_position.is_some()
     }

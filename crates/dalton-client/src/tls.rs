@@ -17,6 +17,7 @@ use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{Acceptor, CertificateType};
 pub use rustls::{CertificateError, Error as VerificationError};
 use rustls::{ClientConfig, ConfigBuilder, ConnectionCommon, RootCertStore, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 pub use tokio_rustls::TlsAcceptor;
 use tokio_rustls::client::TlsStream;
@@ -147,10 +148,10 @@ impl ServerTls {
 
     /// Presents the certificate only to a client that does not ask for the key. Returns the session
     /// and its id.
-    pub async fn accept_session(
+    pub async fn accept_session<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        socket: TcpStream,
-    ) -> io::Result<(server::TlsStream<TcpStream>, [u8; 32])> {
+        socket: S,
+    ) -> io::Result<(server::TlsStream<S>, [u8; 32])> {
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let requests_key = (handshake.client_hello().server_cert_types())
             .is_some_and(|types| types.contains(&CertificateType::RawPublicKey));

@@ -2,7 +2,7 @@
 //!
 //! Each request gets an in-memory connection to the host, whose output is relayed unchanged.
 
-use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,9 +13,9 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use dalton_client_protocol::{
     AnswerCounter, FrameReader, HTTP_QUERY_PATH, HTTP_SUBMISSION_PATH, Hello, MAX_HTTP_BODY_BYTES,
-    MAX_REQUEST_BYTES, ProtocolError, Request,
+    MAX_REQUEST_BYTES, ProtocolError, Request, decode_submission,
 };
-use dalton_types::HexBytes;
+use dalton_types::{HexBytes, is_encoded_transfer};
 use futures_util::stream;
 use serde::Deserialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use crate::error::{ApiError, ErrorCode};
 use crate::routes::create_stream_response;
-use crate::{Gateway, GatewayRequest};
+use crate::{Gateway, GatewayRequest, Pipe};
 
 /// A response ends after this long without output, as when a transaction has expired.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -54,41 +54,48 @@ pub fn create_frame_router() -> Router {
 impl Gateway {
     async fn relay_frames(&self, frames: &[u8], is_submission: bool) -> Result<Response, ApiError> {
         let request_guard = self.origin.start_request();
-        let expected_count = count_expected_answers(frames, is_submission).await;
-        let expected_count = expected_count.inspect_err(|_| self.penalize_request(frames.len()))?;
+        let summary = summarize_requests(frames, is_submission).await;
+        let (expected_count, has_bid) =
+            summary.inspect_err(|_| self.penalize_request(frames.len()))?;
+        let admission =
+            self.admit_submission(if is_submission { frames.len() } else { 0 }, has_bid).await;
+        let guards = (request_guard, self.report_refused_bid(admission, has_bid).await?);
         // The pipe holds all frames, so that the write never waits for the host.
-        let (mut stream, host_stream) = tokio::io::duplex(frames.len().max(4 * CHUNK_BYTES));
+        let (mut stream, host_stream) =
+            Pipe::create_pair(&self.origin, frames.len().max(4 * CHUNK_BYTES));
         stream.write_all(frames).await.map_err(ProtocolError::from)?;
         let request = (
             GatewayRequest::Connection { stream: host_stream, login: self.login },
             self.origin.clone(),
         );
         self.requests.send(request).await.map_err(|_| ProtocolError::Closed)?;
-        let state = Some((stream, AnswerCounter::default(), request_guard));
+        let state = Some((stream, AnswerCounter::default(), self.memory.clone(), guards));
         let chunks = stream::unfold(state, move |state| async move {
-            let (mut stream, mut counter, request_guard) = state?;
+            let (mut stream, mut counter, memory, guards) = state?;
             let mut chunk = Vec::with_capacity(CHUNK_BYTES);
             let read = timeout(SILENCE_TIMEOUT, stream.read_buf(&mut chunk)).await;
             read.ok()?.ok().filter(|&size_bytes| size_bytes > 0)?;
             let is_incomplete = counter.add_bytes(&chunk) < expected_count;
-            let state = is_incomplete.then_some((stream, counter, request_guard));
-            Some((Ok::<_, Infallible>(chunk), state))
+            let chunk = memory.count_bytes(chunk).map_err(|error| io::Error::other(error.message));
+            Some((chunk, is_incomplete.then_some((stream, counter, memory, guards))))
         });
         Ok(create_stream_response("application/octet-stream", Body::from_stream(chunks)))
     }
 }
 
-/// Returns the value of the [`AnswerCounter`] at which the response is complete.
-async fn count_expected_answers(frames: &[u8], is_submission: bool) -> Result<usize, ApiError> {
+/// Returns the value of the [`AnswerCounter`] at which the response is complete, and whether a
+/// request submits a bid or withdrawal.
+async fn summarize_requests(frames: &[u8], is_submission: bool) -> Result<(usize, bool), ApiError> {
     let describe_error = |error| {
         ErrorCode::InvalidRequest.with_message(format!("invalid or missing frame: {error}"))
     };
     let (mut reader, mut answer_count) = (FrameReader::new(frames, MAX_REQUEST_BYTES), 1usize);
+    let mut has_bid = false;
     reader.read_frame::<Hello>().await.map_err(describe_error)?;
     loop {
         let request: Request = match reader.read_frame().await {
             Err(ProtocolError::Closed) if reader.get_buffered_bytes() == 0 => {
-                return Ok(answer_count);
+                return Ok((answer_count, has_bid));
             }
             request => request.map_err(describe_error)?,
         };
@@ -96,6 +103,14 @@ async fn count_expected_answers(frames: &[u8], is_submission: bool) -> Result<us
             return Err(ErrorCode::InvalidRequest.with_message(format!(
                 "submissions go to {HTTP_SUBMISSION_PATH}, and other requests to {HTTP_QUERY_PATH}"
             )));
+        }
+        if let Request::Submit { transaction, .. } | Request::SubmitAcknowledged { transaction, .. } =
+            &request
+            && !has_bid
+            && !is_encoded_transfer(transaction)
+        {
+            has_bid =
+                decode_submission(transaction).is_ok_and(|it| it.get_body().operation.is_bid());
         }
         answer_count =
             if request.is_stream() { usize::MAX } else { answer_count.saturating_add(1) };

@@ -16,22 +16,23 @@ mod listener;
 mod memory;
 mod openapi;
 mod page;
+mod pipe;
 mod routes;
 mod session;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dalton_admission::{Origin, Origins};
+use dalton_admission::{MemoryReservation, Origin, Origins};
 use dalton_client::SharedConfigurations;
 use dalton_client::tls::TlsAcceptor;
 use dalton_client_protocol::{Login, Query, QueryError, Reply};
 use dalton_types::{Genesis, PublicKey, ValidatorIndex};
-use tokio::io::DuplexStream;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::memory::MemoryBudget;
+pub use crate::pipe::Pipe;
 
 pub struct GatewayConfig {
     pub genesis: Genesis,
@@ -49,20 +50,20 @@ pub struct GatewayConfig {
     pub tls: Option<TlsAcceptor>,
 }
 
+/// A reply that counts against the memory budget.
+pub type CountedReply = (Reply, MemoryReservation);
+
 pub enum GatewayRequest {
     /// The host must stop working on it when `reply_sender` is closed.
     Query {
         query: Query,
         login: Option<Login>,
-        reply_sender: oneshot::Sender<Result<Reply, QueryError>>,
+        reply_sender: oneshot::Sender<Result<CountedReply, QueryError>>,
     },
-    /// The host must serve the client protocol on it.
     /// The gateway has refused a body with a bid for overload, without parsing it.
     BidRefused,
-    Connection {
-        stream: DuplexStream,
-        login: Option<Login>,
-    },
+    /// The host must serve the client protocol on it.
+    Connection { stream: Pipe, login: Option<Login> },
 }
 
 pub type GatewayRequests = mpsc::Receiver<(GatewayRequest, Origin)>;

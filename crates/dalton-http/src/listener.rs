@@ -11,20 +11,20 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use axum::{Extension, Router};
-use dalton_admission::{Listener, Resource, SharedBudget};
+use dalton_admission::{ClientSocket, Listener, Resource, Thread, UnparsedInput};
+use http_body_util::BodyExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 
 use crate::authentication::authenticate_request;
 use crate::error::ErrorCode;
-use crate::memory::{BUDGET_BYTES, MAX_LOADED_BLOCK_COUNT, MemoryBudget};
+use crate::memory::{MAX_LOADED_BLOCK_COUNT, MemoryBudget};
 use crate::{Gateway, GatewayServer, endpoints};
 
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,8 +50,7 @@ impl GatewayServer {
         listener: std::net::TcpListener,
         worker: Handle,
     ) -> io::Result<()> {
-        let (max_connections, budget) =
-            (self.config.max_connections, SharedBudget::new(BUDGET_BYTES));
+        let max_connections = self.config.max_connections;
         let listener = Listener::new(listener, self.config.origins.clone(), max_connections)?;
         let router = endpoints::create_routes().create_router();
         let router = router.layer(from_fn(authenticate_request)).layer(from_fn(serve_request));
@@ -69,19 +68,15 @@ impl GatewayServer {
                 requests: self.requests.clone(),
                 origin: permit.origin.clone(),
                 login: None,
-                memory: Arc::new(MemoryBudget::new(
-                    budget.clone(),
-                    block_slots.clone(),
-                    permit.origin.clone(),
-                )),
+                memory: Arc::new(MemoryBudget::new(block_slots.clone(), permit.origin.clone())),
                 worker: worker.clone(),
             });
             let router = if permit.is_refused { &refusing_router } else { &router }.clone();
-            tokio::spawn(permit.run_connection(Box::pin(async move {
+            tokio::spawn(permit.run_connection(Thread::Http, async move {
                 if let Err(error) = gateway.serve_connection(stream, router).await {
                     tracing::debug!(%error, "an HTTP connection failed");
                 }
-            })));
+            }));
         }
     }
 }
@@ -89,10 +84,10 @@ impl GatewayServer {
 impl Gateway {
     async fn serve_connection(
         self: Arc<Self>,
-        stream: TcpStream,
+        stream: ClientSocket,
         router: Router,
     ) -> io::Result<()> {
-        stream.set_nodelay(true)?;
+        let input = stream.get_unparsed_input();
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let stream = Box::pin(stream);
@@ -100,12 +95,13 @@ impl Gateway {
             Some(tls) => {
                 serve_requests(
                     timeout(TLS_TIMEOUT, tls.accept(stream)).await??,
+                    input,
                     router,
                     self.clone(),
                 )
                 .await
             }
-            None => serve_requests(stream, router, self).await,
+            None => serve_requests(stream, input, router, self).await,
         }
     }
 }
@@ -125,13 +121,21 @@ impl<R: AsyncRead + Unpin> AsyncRead for LimitedReader<R> {
 
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    input: UnparsedInput,
     router: Router,
     gateway: Arc<Gateway>,
 ) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(gateway.clone());
-        router.call(request)
+        input.reset_count();
+        let input = input.clone();
+        router.call(request.map(|body| {
+            body.map_frame(move |frame| {
+                input.reset_count();
+                frame
+            })
+        }))
     });
     let (reader, writer) = tokio::io::split(stream);
     let stream = tokio::io::join(LimitedReader(reader), writer);

@@ -1,19 +1,17 @@
-//! One limit on the large request and response bodies of all connections.
+//! Counts bodies and replies against the node's memory budget, and limits one address's large bodies.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dalton_admission::{Origin, Reservation, Resource, SharedBudget};
+use dalton_admission::{LARGE_BODY_BYTES_PER_ADDRESS, MemoryReservation, Origin, Resource};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, ErrorCode};
 
-pub const BUDGET_BYTES: usize = 256 << 20;
-/// A body up to this size is not counted, so that large bodies cannot crowd out small ones. The
-/// limit on connections bounds their total.
-const UNCOUNTED_BYTES: usize = 64 << 10;
+/// A body up to this size is never refused, so that large bodies cannot crowd out small ones.
+const MAX_EXEMPT_BYTES: usize = 64 << 10;
 
 /// The requests of all connections that may hold a block whose encoding is not counted yet.
 pub const MAX_LOADED_BLOCK_COUNT: usize = 32;
@@ -21,25 +19,32 @@ const BLOCK_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One connection's access to the budget.
 pub struct MemoryBudget {
-    shared: SharedBudget,
     block_slots: Arc<Semaphore>,
     origin: Origin,
     /// Those of the request in progress: one of its address's, and one of `block_slots`.
     block_permits: Mutex<Option<[OwnedSemaphorePermit; 2]>>,
+    /// The largest reply of the host to the request in progress.
+    reply: Mutex<MemoryReservation>,
 }
 
-/// Dropping it ends the reservation of [`MemoryBudget::reserve_block`].
+/// Dropping it ends the reservations of [`MemoryBudget::reserve_block`] and [`MemoryBudget::keep_reply`].
 pub struct RequestScope<'a>(pub &'a MemoryBudget);
 
 impl Drop for RequestScope<'_> {
     fn drop(&mut self) {
         self.0.block_permits.lock().take();
+        self.0.reply.lock().set_size(0);
     }
+}
+
+pub struct BodyReservation {
+    _memory: MemoryReservation,
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
 struct CountedBytes {
     bytes: Vec<u8>,
-    _permit: Option<Reservation>,
+    _reservation: BodyReservation,
 }
 
 impl AsRef<[u8]> for CountedBytes {
@@ -49,8 +54,17 @@ impl AsRef<[u8]> for CountedBytes {
 }
 
 impl MemoryBudget {
-    pub fn new(shared: SharedBudget, block_slots: Arc<Semaphore>, origin: Origin) -> Self {
-        Self { shared, block_slots, origin, block_permits: Mutex::default() }
+    pub fn new(block_slots: Arc<Semaphore>, origin: Origin) -> Self {
+        let reply = origin.reserve_memory(0).into();
+        Self { block_slots, origin, block_permits: Mutex::default(), reply }
+    }
+
+    /// Counts a reply until the response is encoded.
+    pub fn keep_reply(&self, reservation: MemoryReservation) {
+        let mut largest = self.reply.lock();
+        if reservation.get_size_bytes() > largest.get_size_bytes() {
+            *largest = reservation;
+        }
     }
 
     /// Waits until the request in progress may load blocks, whose size is not known beforehand.
@@ -71,22 +85,25 @@ impl MemoryBudget {
         Ok(())
     }
 
-    pub fn reserve_bytes(&self, size_bytes: usize) -> Result<Option<Reservation>, ApiError> {
-        if size_bytes <= UNCOUNTED_BYTES {
-            return Ok(None);
-        }
-        self.shared.reserve_amount(&self.origin, size_bytes).map(Some).ok_or_else(|| {
-            ErrorCode::Overloaded.with_message(format!(
-                "a body of {size_bytes} bytes exceeds this address's part of the {BUDGET_BYTES} \
-                 bytes that all connections share"
-            ))
-        })
+    pub fn reserve_bytes(&self, body: &Vec<u8>) -> Result<BodyReservation, ApiError> {
+        let size_bytes = body.len();
+        let acquire_permit = || {
+            let turn_count = u32::try_from(size_bytes).unwrap_or(u32::MAX);
+            self.origin.try_acquire_turns(Resource::LargeBodyBytes, turn_count).ok_or_else(|| {
+                ErrorCode::Overloaded.with_message(format!(
+                    "a body of {size_bytes} bytes exceeds this address's part of the memory, \
+                     which is {LARGE_BODY_BYTES_PER_ADDRESS} bytes for all its large bodies"
+                ))
+            })
+        };
+        let _permit = (size_bytes > MAX_EXEMPT_BYTES).then(acquire_permit).transpose()?;
+        Ok(BodyReservation { _memory: self.origin.reserve_memory(body.capacity()), _permit })
     }
 
     /// Counts `bytes` until the connection has written or dropped them.
     pub fn count_bytes(&self, bytes: Vec<u8>) -> Result<Bytes, ApiError> {
-        let permit = self.reserve_bytes(bytes.len())?;
-        Ok(Bytes::from_owner(CountedBytes { bytes, _permit: permit }))
+        let _reservation = self.reserve_bytes(&bytes)?;
+        Ok(Bytes::from_owner(CountedBytes { bytes, _reservation }))
     }
 }
 
@@ -98,16 +115,12 @@ mod tests {
     fn full_budget_refuses_only_large_bodies_until_bytes_are_dropped() {
         let origins = dalton_admission::Origins::default();
         let origin = origins.create_origin([127, 0, 0, 1].into(), std::time::Instant::now());
-        let budget = MemoryBudget::new(
-            SharedBudget::new(4 * UNCOUNTED_BYTES),
-            Semaphore::new(0).into(),
-            origin,
-        );
-        let response = budget.count_bytes(vec![0; 2 * UNCOUNTED_BYTES]).unwrap();
-        let error = budget.reserve_bytes(UNCOUNTED_BYTES + 1).err().unwrap();
+        let budget = MemoryBudget::new(Semaphore::new(0).into(), origin);
+        let response = budget.count_bytes(vec![0; LARGE_BODY_BYTES_PER_ADDRESS]).unwrap();
+        let error = budget.count_bytes(vec![0; MAX_EXEMPT_BYTES + 1]).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
-        assert!(budget.reserve_bytes(UNCOUNTED_BYTES).is_ok());
+        assert!(budget.count_bytes(vec![0; MAX_EXEMPT_BYTES]).is_ok());
         drop(response);
-        assert!(budget.reserve_bytes(2 * UNCOUNTED_BYTES).is_ok());
+        assert!(budget.count_bytes(vec![0; LARGE_BODY_BYTES_PER_ADDRESS]).is_ok());
     }
 }

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
-use dalton_admission::{Penalty, Reservation, Resource};
+use dalton_admission::{Penalty, Resource, Thread};
 use futures_util::StreamExt;
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -26,7 +26,7 @@ use crate::Gateway;
 use crate::bid_detection::contains_bid;
 use crate::error::{ApiError, ErrorCode};
 use crate::json::encode_json;
-use crate::memory::RequestScope;
+use crate::memory::{BodyReservation, RequestScope};
 use crate::openapi::{Description, Operation};
 
 const MAX_BODY_BYTES: usize = 8 << 20;
@@ -43,7 +43,7 @@ type PathParameters = Result<Path<Vec<(String, String)>>, PathRejection>;
 
 pub(crate) struct RequestBody {
     pub bytes: Vec<u8>,
-    _reservation: Option<Reservation>,
+    _reservation: BodyReservation,
     has_bid: bool,
 }
 
@@ -167,9 +167,10 @@ impl Gateway {
     ) -> Result<T, ApiError> {
         let (mut tasks, _request) = (JoinSet::new(), self.origin.start_request());
         let _scope = RequestScope(&self.memory);
-        tasks.spawn_on(work, &self.worker);
+        tasks.spawn_on(self.origin.run_task(Thread::HttpWorker, work), &self.worker);
         let result = tasks.join_next().await.expect("the set has one task");
-        result.map_err(|error| ErrorCode::Unavailable.with_message(error))?
+        let output = result.map_err(|error| ErrorCode::Unavailable.with_message(error))?;
+        output.ok_or_else(|| ErrorCode::Overloaded.with_message("the memory budget is exceeded"))?
     }
 
     async fn answer_on_worker<Output: Serialize + Send>(
@@ -188,7 +189,7 @@ impl Gateway {
     /// Bounds the bodies, decoded transactions and proofs of one address, and so also the work
     /// that one commit can release on its behalf. A bid never waits. A full queue refuses
     /// a body, because leaving the next ones unread would also delay the bids among them.
-    async fn admit_submission(
+    pub(crate) async fn admit_submission(
         &self,
         body_bytes: usize,
         has_bid: bool,
@@ -213,7 +214,7 @@ impl Gateway {
     }
 
     /// Returns `admission`, after telling the host if it refuses a bid.
-    async fn report_refused_bid<T>(
+    pub(crate) async fn report_refused_bid<T>(
         &self,
         admission: Result<T, ApiError>,
         has_bid: bool,
@@ -286,7 +287,8 @@ impl Gateway {
             check_size(announced_bytes as usize)?;
             let _read_permit =
                 self.admit_body(Resource::AnnouncedBodyBytes, admitted_bytes as usize).await?;
-            let (mut bytes, mut permit) = (Vec::new(), self.memory.reserve_bytes(0)?);
+            let mut bytes = Vec::new();
+            let mut permit = self.memory.reserve_bytes(&bytes)?;
             let mut has_bid = false;
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.map_err(|error| ErrorCode::InvalidRequest.with_message(error))?;
@@ -294,9 +296,8 @@ impl Gateway {
                 drop(permit);
                 bytes.extend_from_slice(&chunk);
                 has_bid = has_bid || contains_bid(&bytes, bytes.len() - chunk.len());
-                permit = self
-                    .report_refused_bid(self.memory.reserve_bytes(bytes.len()), has_bid)
-                    .await?;
+                permit =
+                    self.report_refused_bid(self.memory.reserve_bytes(&bytes), has_bid).await?;
             }
             Ok(RequestBody { bytes, _reservation: permit, has_bid })
         };

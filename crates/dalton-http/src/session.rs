@@ -1,16 +1,17 @@
 //! Queries and connections to the host's client server. Each lasts for one HTTP request, so dropping
 //! a request cancels its work in the host.
 
+use dalton_admission::{DECODED_SIZE_FACTOR, MemoryReservation};
 use dalton_client_protocol::{
     ARCHIVE_INDEX, FrameReader, Hello, MAX_RESPONSE_BYTES, ProtocolError, Query, QueryError, Reply,
     Response, encode_frame,
 };
-use dalton_types::{Height, ValidatorIndex, ValidatorStatus};
-use tokio::io::{AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
+use dalton_types::{Height, ValidatorIndex, ValidatorStatus, get_encoded_size};
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::oneshot;
 
 use crate::error::{ApiError, ErrorCode};
-use crate::{Gateway, GatewayRequest};
+use crate::{Gateway, GatewayRequest, Pipe};
 
 const PIPE_BYTES: usize = 64 << 10;
 
@@ -20,17 +21,20 @@ pub struct Session {
 }
 
 pub struct SessionReader {
-    frames: FrameReader<ReadHalf<DuplexStream>>,
+    frames: FrameReader<ReadHalf<Pipe>>,
+    buffer_memory: MemoryReservation,
+    /// The caller may keep a reply until it reads the next.
+    reply_memory: MemoryReservation,
     /// Read with the first response, which saves a round trip between threads.
     expected_hello: Option<Hello>,
     host: ValidatorIndex,
 }
 
-pub struct SessionWriter(WriteHalf<DuplexStream>);
+pub struct SessionWriter(WriteHalf<Pipe>);
 
 impl Gateway {
     pub(crate) async fn open_session(&self) -> Result<Session, ApiError> {
-        let (stream, host_stream) = tokio::io::duplex(PIPE_BYTES);
+        let (stream, host_stream) = Pipe::create_pair(&self.origin, PIPE_BYTES);
         let (reader, writer) = tokio::io::split(stream);
         let chain_id = self.config.configurations.get_latest().chain_id;
         let (hello, mut writer) =
@@ -38,9 +42,14 @@ impl Gateway {
         writer.write_frames(&encode_frame(&hello)).await?;
         self.send_request(GatewayRequest::Connection { stream: host_stream, login: self.login })
             .await?;
-        let frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
-        let host = self.config.validator;
-        Ok(Session { reader: SessionReader { frames, expected_hello: Some(hello), host }, writer })
+        let reader = SessionReader {
+            frames: FrameReader::new(reader, MAX_RESPONSE_BYTES),
+            buffer_memory: self.origin.reserve_memory(0),
+            reply_memory: self.origin.reserve_memory(0),
+            expected_hello: Some(hello),
+            host: self.config.validator,
+        };
+        Ok(Session { reader, writer })
     }
 
     pub(crate) async fn send_query(&self, query: Query) -> Result<Reply, ApiError> {
@@ -56,7 +65,10 @@ impl Gateway {
         let (reply_sender, reply_receiver) = oneshot::channel();
         self.send_request(GatewayRequest::Query { query, login: self.login, reply_sender }).await?;
         let result = reply_receiver.await.map_err(|_| ProtocolError::Closed)?;
-        result.map_err(|error| describe_query_error(self.config.validator, error))
+        let (reply, reservation) =
+            result.map_err(|error| describe_query_error(self.config.validator, error))?;
+        self.memory.keep_reply(reservation);
+        Ok(reply)
     }
 
     async fn send_request(&self, request: GatewayRequest) -> Result<(), ProtocolError> {
@@ -102,7 +114,15 @@ impl SessionReader {
             self.frames.read_hello(&hello).await?;
             self.expected_hello = None;
         }
-        match self.frames.read_frame().await? {
+        self.reply_memory.set_size(0);
+        let response = self
+            .frames
+            .read_counted_frame(|size_bytes| self.buffer_memory.set_size(size_bytes))
+            .await?;
+        if let Response::Reply { reply, .. } = &response {
+            self.reply_memory.set_size(DECODED_SIZE_FACTOR * get_encoded_size(reply));
+        }
+        match response {
             Response::Closing { reason } => Err(ErrorCode::Unavailable.with_message(reason)),
             response => Ok(response),
         }
@@ -133,7 +153,7 @@ pub fn describe_unexpected_response() -> ApiError {
 mod tests {
     use std::sync::Arc;
 
-    use dalton_admission::{HTTP_BLOCKS_PER_ADDRESS, Origins, SharedBudget};
+    use dalton_admission::{HTTP_BLOCKS_PER_ADDRESS, Origins};
     use dalton_client::SharedConfigurations;
     use dalton_types::testing::TestChain;
     use futures_util::FutureExt;
@@ -170,8 +190,7 @@ mod tests {
                     config: config.clone(),
                     requests: requests.clone(),
                     login: None,
-                    memory: MemoryBudget::new(SharedBudget::new(0), slots.clone(), origin.clone())
-                        .into(),
+                    memory: MemoryBudget::new(slots.clone(), origin.clone()).into(),
                     origin,
                     worker: tokio::runtime::Handle::current(),
                 };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use dalton_admission::{Listener, Origins};
+use dalton_admission::{ClientSocket, Listener, Origins, Thread};
 use dalton_storage::BlockReader;
 use dalton_types::ValidatorStatus;
 use dalton_validator::Validator;
@@ -16,7 +16,6 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::error::describe_system_error;
@@ -76,11 +75,11 @@ pub fn start_operator_port(
 async fn accept_connections(node: Arc<impl MonitoredNode>, listener: Listener) {
     loop {
         let (stream, permit) = listener.accept_connection().await;
-        tokio::spawn(permit.run_connection(serve_connection(node.clone(), stream)));
+        tokio::spawn(permit.run_connection(Thread::Http, serve_connection(node.clone(), stream)));
     }
 }
 
-async fn serve_connection(node: Arc<impl MonitoredNode>, stream: TcpStream) {
+async fn serve_connection(node: Arc<impl MonitoredNode>, stream: ClientSocket) {
     let service = service_fn(|request: hyper::Request<_>| {
         let node = node.clone();
         async move { Ok::<_, Infallible>(answer_request(&*node, request.uri().path()).await) }

@@ -20,6 +20,8 @@ use crate::error::{ApiError, ErrorCode};
 use crate::session::{Session, SessionReader, describe_unexpected_response};
 
 const MAX_TRANSACTION_COUNT: usize = 10_000;
+/// About the memory of one transaction's id and outcome, with a proof or an error message.
+const OUTCOME_BYTES: usize = 640;
 const MAX_WAIT_MS: u32 = 60_000;
 /// How long the node has to accept or refuse a transaction, whatever `wait_ms` is.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -229,6 +231,8 @@ pub async fn submit_transactions(
     }
     let mut progress = Progress::default();
     let frames = progress.encode_requests(&gateway, transactions);
+    let _memory =
+        gateway.origin.reserve_memory(frames.capacity() + progress.ids.len() * OUTCOME_BYTES);
     let Session { mut reader, mut writer } = gateway.open_session().await?;
     let wait = Duration::from_millis(wait_ms.into());
     // The node stops reading requests while its responses are unread.

@@ -26,7 +26,7 @@ use dalton_types::{
     SNAPSHOT_CHUNK_BYTES, Signer, Stake, Timestamp, ValidatorStatus, View,
 };
 use futures_util::{FutureExt, StreamExt};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
 
@@ -173,7 +173,7 @@ impl Service for ArchiveServer {
         connection: &Rc<Connection>,
         mut requests: impl Iterator<Item = Result<Request, ProtocolError>>,
     ) -> Result<usize, ProtocolError> {
-        let result = requests.try_fold(0, |request_count, request| {
+        requests.try_fold(0, |request_count, request| {
             let request = request?;
             let requirement = request.get_requirement();
             match request {
@@ -215,9 +215,7 @@ impl Service for ArchiveServer {
                 Request::Authenticate(_) => {}
             }
             Ok(request_count + 1)
-        });
-        self.evict_stalled_readers();
-        result
+        })
     }
 }
 
@@ -298,10 +296,11 @@ impl ArchiveServer {
     async fn acquire_lookup_slot(
         &self,
         connection: &Connection,
-    ) -> Result<SemaphorePermit<'_>, QueryError> {
+    ) -> Result<(OwnedSemaphorePermit, SemaphorePermit<'_>), QueryError> {
         let acquire_slot = async {
+            let lookup = connection.origin.acquire_turn(Resource::ArchiveLookup).await;
             let _turn = connection.origin.acquire_turn(Resource::ArchiveStore).await;
-            self.lookup_slots.acquire().await.expect("the semaphore is never closed")
+            (lookup, self.lookup_slots.acquire().await.expect("the semaphore is never closed"))
         };
         timeout(QUEUE_TIMEOUT, acquire_slot).await.map_err(|_| QueryError::Overloaded)
     }

@@ -9,6 +9,7 @@ use dalton_client::tls::{ServerTls, TlsAcceptor};
 use dalton_client_protocol::{
     ARCHIVE_INDEX, Clearance, Denial, Login, Query, QueryError, Reply, RequestId, Requirement, View,
 };
+use dalton_http::CountedReply;
 use dalton_types::{AuctionId, ChainContext, PrivateKey};
 use serde::{Deserialize, Serialize};
 
@@ -75,9 +76,9 @@ impl<S: Service> StreamSender<'_, S> {
     }
 
     pub async fn send_reply(&self, reply: Reply) -> Result<(), QueryError> {
+        let _memory = self.connection.count_decoded_value(&reply);
         self.check_access().await?;
         self.connection.send_reply(self.request_id, reply);
-        self.service.evict_stalled_readers();
         Ok(())
     }
 }
@@ -86,9 +87,10 @@ pub async fn answer_permitted_query(
     service: &impl Service,
     connection: &Connection,
     query: Query,
-) -> Result<Reply, QueryError> {
+) -> Result<CountedReply, QueryError> {
     check_access(service, connection, query.get_requirement()).await?;
     let result = service.answer_query(connection, query).await;
+    let memory = connection.count_decoded_value(&result);
     // The client controls how long its query waits, so only a check after the read covers its data.
     let mut view = check_access(service, connection, query.get_requirement()).await?;
     let mut reply = result?;
@@ -99,7 +101,7 @@ pub async fn answer_permitted_query(
         }
     }
     view.restrict_reply(query, &mut reply)?;
-    Ok(reply)
+    Ok((reply, memory))
 }
 
 async fn check_access(

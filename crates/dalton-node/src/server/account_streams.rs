@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use dalton_admission::Resource;
+use dalton_admission::{DECODED_SIZE_FACTOR, Resource};
 use dalton_client_protocol::{
     Clearance, MAX_STATEMENT_ENTRIES_PER_PAGE, PageBuilder, QueryError, Reply,
     STREAM_HEARTBEAT_INTERVAL, StatementCursor, StatementPage,
@@ -28,8 +28,6 @@ use crate::admission::ConnectionId;
 
 /// A page of stored blocks ends with the block at which this time is up.
 const PAGE_DURATION: Duration = Duration::from_millis(200);
-/// A larger page waits for its address's turn before it is encoded.
-const MAX_IMMEDIATE_ENTRY_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct AccountStreams {
@@ -154,9 +152,6 @@ impl Server {
             if connection.wait_for_output_space().now_or_never().is_none() {
                 break;
             }
-            if page.entries.len() > MAX_IMMEDIATE_ENTRY_COUNT {
-                connection.origin.yield_thread(Resource::BlockLoad).await;
-            }
             let mut page = Rc::unwrap_or_clone(page);
             page.entries.retain(|entry| entry.get_position() >= cursor);
             cursor = cursor.max(page.next);
@@ -191,7 +186,7 @@ impl Server {
             }
             result => return Err(result.err().unwrap_or(QueryError::Unavailable)),
         };
-        let started_at = Instant::now();
+        let (started_at, mut page_memory) = (Instant::now(), connection.origin.reserve_memory(0));
         while height <= last_height
             && !page.has_overflowed()
             && started_at.elapsed() < PAGE_DURATION
@@ -207,6 +202,7 @@ impl Server {
                     let block = self.blocks.load_block(DiskLane::Accounts, height).await?;
                     index.borrow_mut().add_block(&block);
                     page.add_block(&block, account);
+                    page_memory.set_size(DECODED_SIZE_FACTOR * page.get_size_bytes());
                     block.record.header.time_ms
                 }
             };

@@ -1,10 +1,11 @@
 //! Queries about sealed auctions, loans and ledger events.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 
 use dalton_client_protocol::{
-    AuctionCursor, PAGE_LENGTH, QueryError, Reply, StateAnswer, StateQuery, Statement,
-    read_auction_history, read_auction_outcome, select_transaction_page,
+    AuctionCursor, HISTORY_REPLY_BYTES, PAGE_LENGTH, QueryError, Reply, StateAnswer, StateQuery,
+    Statement, read_auction_history, read_auction_outcome, select_transaction_page,
 };
 use dalton_ledger::{HeightUnavailable, Ledger};
 use dalton_types::{AuctionId, Height, PublicKey, SealedAuction};
@@ -52,6 +53,7 @@ impl Server {
     ) -> Result<Reply, QueryError> {
         let last_height = self.resolve_last_height(connection, auction_id, last_height).await?;
         let _turn = connection.acquire_load_turn().await;
+        let _memory = connection.origin.reserve_memory(HISTORY_REPLY_BYTES);
         let load_block = |height| self.blocks.load_block(DiskLane::Queries, height);
         Ok(Reply::BlockContents(read_auction_history(auction_id, last_height, load_block).await?))
     }
@@ -65,7 +67,12 @@ impl Server {
     ) -> Result<Reply, QueryError> {
         let height = self.resolve_last_height(connection, id, final_height).await?;
         let _turn = connection.acquire_load_turn().await;
-        let load_block = |height| self.blocks.load_events(height);
+        let reservations = &RefCell::new(Vec::new());
+        let load_block = |height| async move {
+            let content = self.blocks.load_events(height).await?;
+            reservations.borrow_mut().push(connection.count_decoded_value(&content));
+            Ok(content)
+        };
         read_auction_outcome(id, height, bidder, load_block).await.map(Reply::BlockContents)
     }
 

@@ -4,11 +4,13 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dalton_admission::{Origin, Resource};
 use dalton_client_protocol::{Block, QueryError, Reply};
 use dalton_storage::{BlockReader, StorageError, TransactionLookup};
 use dalton_types::{BlockContent, BlockHeader, CommittedBlock, Height, Timestamp, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use crate::admission::Allowance;
 use crate::recent_blocks::RecentBlocks;
@@ -29,6 +31,18 @@ pub enum DiskLane {
     Searches,
     Archives,
     Accounts,
+}
+
+impl DiskLane {
+    fn get_resource(self) -> Resource {
+        match self {
+            Self::Certificates => Resource::CertificateDisk,
+            Self::Queries => Resource::QueryDisk,
+            Self::Searches => Resource::SearchDisk,
+            Self::Archives => Resource::ArchiveDisk,
+            Self::Accounts => Resource::AccountDisk,
+        }
+    }
 }
 
 pub struct Blocks {
@@ -153,17 +167,24 @@ impl Blocks {
         }
     }
 
+    /// Each address has one entry in the queue of `lane`.
     pub async fn read_disk<T: Send + 'static>(
         &self,
         lane: DiskLane,
         read: impl FnOnce(&BlockReader) -> Result<T, StorageError> + Send + 'static,
     ) -> Result<T, QueryError> {
-        let permit = self.lanes[lane as usize].clone().acquire_owned();
-        let permit = tokio::time::timeout(DISK_QUEUE_TIMEOUT, permit).await;
-        let (permit, reader) = (permit.map_err(|_| QueryError::Overloaded)?, self.reader.clone());
+        let (origin, semaphore) = (Origin::find_current(), self.lanes[lane as usize].clone());
+        let acquire_permit = async move {
+            let _turn = match origin {
+                Some(origin) => Some(origin.acquire_turn(lane.get_resource()).await),
+                None => None,
+            };
+            semaphore.acquire_owned().await
+        };
+        let reader = self.reader.clone();
         // The thread holds the permit, because cancelling this future does not stop the read.
         let (allowance, runtime) = (self.allowance.clone(), tokio::runtime::Handle::current());
-        let read_and_pause = move || {
+        let read_and_pause = move |permit| {
             let started_at = Instant::now();
             let result = read(&reader);
             if allowance.is_limited() {
@@ -175,8 +196,16 @@ impl Blocks {
             }
             result
         };
-        let result = tokio::task::spawn_blocking(read_and_pause).await;
-        result.map_err(|_| QueryError::Unavailable)?.map_err(|error| {
+        // In the client's task, the permit would stay idle until its address has the thread's turn.
+        let mut tasks = JoinSet::new();
+        tasks.spawn_local(async move {
+            let permit = tokio::time::timeout(DISK_QUEUE_TIMEOUT, acquire_permit).await;
+            let permit = permit.map_err(|_| QueryError::Overloaded)?;
+            let result = tokio::task::spawn_blocking(|| read_and_pause(permit)).await;
+            result.map_err(|_| QueryError::Unavailable)
+        });
+        let result = tasks.join_next().await.expect("the set has one task");
+        result.map_err(|_| QueryError::Unavailable)??.map_err(|error| {
             if self.error_throttle.borrow_mut().record_occurrence().is_some() {
                 tracing::error!(%error, "cannot read a block for a client");
             }

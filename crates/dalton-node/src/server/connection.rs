@@ -1,17 +1,16 @@
 //! One client connection: its output buffer and the tasks that work for it.
 
 use std::cell::{Cell, RefCell};
-use std::cmp::Reverse;
 use std::io;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use dalton_admission::{Origin, Resource, Slots};
+use dalton_admission::{DECODED_SIZE_FACTOR, MemoryReservation, Origin, Resource, Slots, Thread};
 use dalton_client_protocol::{
     Clearance, Login, MAX_PENDING_QUERIES, QueryError, Reply, RequestId, Response, append_frame,
     encode_frame,
 };
-use dalton_types::{CertifiedHeader, CommittedBlock, Height, Refusal};
+use dalton_types::{CertifiedHeader, CommittedBlock, Height, Refusal, get_encoded_size};
 use foldhash::HashMap;
 use futures_util::FutureExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -20,14 +19,11 @@ use tokio::task::JoinSet;
 
 use super::expired::ExpiredSubmission;
 use crate::admission::ConnectionId;
-use crate::throttle::LogThrottle;
 
 /// While a connection has more unsent bytes, its requests are not read and its blocks not loaded.
 const PAUSE_OUTPUT_BYTES: usize = 1 << 20;
 /// A block stream pauses earlier, so that a stalled reader costs the encoding of one block.
 const PAUSE_STREAM_BYTES: usize = 16 << 10;
-/// The limit on the unsent bytes of all connections.
-const MAX_TOTAL_OUTPUT_BYTES: usize = 128 << 20;
 /// A connection closes when it accepts no byte for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -45,9 +41,8 @@ pub struct Connection {
     queued_output: RefCell<Vec<u8>>,
     /// The queued bytes plus those of the write in progress.
     unsent_bytes: Cell<usize>,
-    total_output_bytes: Rc<Cell<usize>>,
-    /// When the write in progress started.
-    write_started_at: Cell<Option<Instant>>,
+    /// That of `queued_output`.
+    output_memory: RefCell<MemoryReservation>,
     /// The height of the last [`Response::Header`].
     header_height: Cell<Height>,
     /// No further output is queued.
@@ -79,11 +74,11 @@ pub fn certify_header(block: &CommittedBlock) -> CertifiedHeader {
 }
 
 impl Connection {
-    fn new(id: ConnectionId, origin: Origin, total_output_bytes: Rc<Cell<usize>>) -> Self {
+    fn new(id: ConnectionId, origin: Origin) -> Self {
         Self {
             id,
+            output_memory: origin.reserve_memory(0).into(),
             origin,
-            total_output_bytes,
             awaited_count: Default::default(),
             has_stream: Default::default(),
             login: Default::default(),
@@ -91,7 +86,6 @@ impl Connection {
             expired_submissions: Default::default(),
             queued_output: Default::default(),
             unsent_bytes: Default::default(),
-            write_started_at: Default::default(),
             header_height: Default::default(),
             is_closed: Default::default(),
             output_queued: Default::default(),
@@ -105,7 +99,12 @@ impl Connection {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.is_closed.get()
+        self.is_closed.get() || self.origin.is_evicted()
+    }
+
+    /// Counts a reply, or a part of one, that is held across an `await`.
+    pub fn count_decoded_value(&self, value: &impl borsh::BorshSerialize) -> MemoryReservation {
+        self.origin.reserve_memory(DECODED_SIZE_FACTOR * get_encoded_size(value))
     }
 
     pub fn send_response(&self, response: &Response) {
@@ -138,7 +137,8 @@ impl Connection {
         let mut output = self.queued_output.borrow_mut();
         let old_length = output.len();
         append(&mut output);
-        self.set_unsent_bytes(self.unsent_bytes.get() + output.len() - old_length);
+        self.unsent_bytes.update(|unsent_bytes| unsent_bytes + output.len() - old_length);
+        self.output_memory.borrow_mut().set_size(output.capacity());
         if old_length == 0 {
             self.output_queued.notify_one();
         }
@@ -153,7 +153,8 @@ impl Connection {
         let has_capacity = queries.len() < MAX_PENDING_QUERIES + usize::from(self.has_stream.get());
         if has_capacity && !self.is_closed() {
             let request = self.origin.start_request();
-            queries.spawn_local(query.map(|()| drop(request)));
+            queries
+                .spawn_local(self.origin.run_task(Thread::Clients, query).map(|_| drop(request)));
         }
         has_capacity
     }
@@ -215,14 +216,13 @@ impl Connection {
                 self.output_queued.notified().await;
                 continue;
             }
-            self.write_started_at.set(Some(Instant::now()));
+            let _memory = self.output_memory.replace(self.origin.reserve_memory(0));
             let mut remaining = &output[..];
             while !remaining.is_empty() {
                 tokio::time::timeout(WRITE_TIMEOUT, writer.write_buf(&mut remaining)).await??;
             }
             tokio::time::timeout(WRITE_TIMEOUT, writer.flush()).await??;
-            self.write_started_at.set(None);
-            self.set_unsent_bytes(self.unsent_bytes.get().saturating_sub(output.len()));
+            self.unsent_bytes.update(|unsent_bytes| unsent_bytes.saturating_sub(output.len()));
             self.output_sent.notify_waiters();
         }
     }
@@ -237,19 +237,14 @@ impl Connection {
     pub fn abort_connection(&self) {
         self.is_closed.set(true);
         self.queued_output.take();
-        self.write_started_at.take();
-        self.set_unsent_bytes(0);
+        self.output_memory.borrow_mut().set_size(0);
+        self.unsent_bytes.set(0);
         drop(self.queries.take());
         self.aborted.notify_one();
     }
 
     pub async fn wait_for_abort(&self) {
         self.aborted.notified().await;
-    }
-
-    fn set_unsent_bytes(&self, unsent_bytes: usize) {
-        let old_bytes = self.unsent_bytes.replace(unsent_bytes);
-        self.total_output_bytes.update(|total_bytes| total_bytes + unsent_bytes - old_bytes);
     }
 }
 
@@ -258,9 +253,6 @@ impl Connection {
 pub struct Connections {
     pub by_id: RefCell<HashMap<ConnectionId, Rc<Connection>>>,
     next_id: Cell<ConnectionId>,
-    /// The unsent bytes of all connections.
-    output_bytes: Rc<Cell<usize>>,
-    eviction_throttle: RefCell<LogThrottle>,
 }
 
 /// Dropping it closes the connection, also if its task is cancelled.
@@ -279,82 +271,29 @@ impl Drop for Registration<'_> {
 impl Connections {
     pub fn add_connection(&self, origin: Origin) -> Registration<'_> {
         let id = self.next_id.replace(self.next_id.get() + 1);
-        let connection = Rc::new(Connection::new(id, origin, self.output_bytes.clone()));
+        let connection = Rc::new(Connection::new(id, origin));
         self.by_id.borrow_mut().insert(id, connection.clone());
         Registration { connection, connections: self }
     }
-
-    /// Above the limit on unsent bytes, closes the connections whose writes have been blocked for
-    /// longest. A client that reads is never among them while a stalled one remains.
-    pub fn evict_stalled_readers(&self) {
-        if self.output_bytes.get() > MAX_TOTAL_OUTPUT_BYTES {
-            let connections = self.by_id.borrow();
-            let evicted_count =
-                evict_oldest_writes(connections.values(), MAX_TOTAL_OUTPUT_BYTES / 4 * 3);
-            if evicted_count > 0
-                && self.eviction_throttle.borrow_mut().record_occurrence().is_some()
-            {
-                tracing::warn!(
-                    evicted_count,
-                    "closed client connections that do not read their responses"
-                );
-            }
-        }
-    }
-}
-
-/// Returns the number of connections closed in order to reach `target_bytes`.
-fn evict_oldest_writes<'a>(
-    connections: impl Iterator<Item = &'a Rc<Connection>>,
-    target_bytes: usize,
-) -> usize {
-    let mut blocked: Vec<_> =
-        connections.filter(|connection| connection.unsent_bytes.get() > 0).collect();
-    // A write that has not started comes last.
-    blocked.sort_by_key(|connection| {
-        let started_at = connection.write_started_at.get();
-        (started_at.is_none(), started_at, Reverse(connection.unsent_bytes.get()))
-    });
-    let excess =
-        blocked.iter().take_while(|connection| connection.total_output_bytes.get() > target_bytes);
-    excess.map(|connection| connection.abort_connection()).count()
 }
 
 #[cfg(test)]
 mod tests {
+    use dalton_admission::{MEMORY_BUDGET_BYTES, Origins};
+
     use super::*;
 
     #[test]
     fn output_stays_within_its_limit_before_any_write_has_started() {
-        let (connections, origins) = (Connections::default(), dalton_admission::Origins::default());
+        let (connections, origins) = (Connections::default(), Origins::default());
         let queue_output = |_| {
-            let registration =
-                connections.add_connection(origins.create_origin([0; 4].into(), Instant::now()));
+            let origin = origins.create_origin([0; 4].into(), std::time::Instant::now());
+            let registration = connections.add_connection(origin);
             registration.connection.append_output(|output| *output = vec![0; 1 << 20]);
-            connections.evict_stalled_readers();
             registration
         };
-        let _registrations: Vec<_> = (0..1000).map(queue_output).collect();
-        assert!(connections.output_bytes.get() <= MAX_TOTAL_OUTPUT_BYTES);
-    }
-
-    #[test]
-    fn eviction_closes_the_longest_blocked_connections_and_not_the_largest() {
-        let (total_bytes, start) = (Rc::new(Cell::new(0)), Instant::now());
-        let create_connection = |(size_bytes, start_delay_s): (usize, Option<u64>)| {
-            let origin = dalton_admission::Origins::default().create_origin([0; 4].into(), start);
-            let connection = Connection::new(0, origin, total_bytes.clone());
-            connection.append_output(|output| output.resize(size_bytes, 0));
-            connection.write_started_at.set(start_delay_s.map(|s| start + Duration::from_secs(s)));
-            Rc::new(connection)
-        };
-        let connections =
-            [(500, None), (400, Some(9)), (100, Some(2)), (100, Some(1))].map(create_connection);
-        assert_eq!(evict_oldest_writes(connections.iter(), 900), 2);
-        assert_eq!(
-            connections.map(|connection| connection.is_closed()),
-            [false, false, true, true]
-        );
-        assert_eq!(total_bytes.get(), 900);
+        let registrations: Vec<_> = (0..1000).map(queue_output).collect();
+        let open_count = registrations.iter().filter(|it| !it.connection.is_closed()).count();
+        assert!((1..=MEMORY_BUDGET_BYTES >> 20).contains(&open_count), "{open_count} are open");
     }
 }

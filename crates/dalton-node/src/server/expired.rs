@@ -10,9 +10,9 @@ use dalton_storage::TransactionLookup;
 use dalton_types::{Refusal, TransactionId};
 use foldhash::HashMap;
 
+use super::Server;
 use super::blocks::DiskLane;
 use super::connection::{Connection, ProofSource};
-use super::{Server, Service};
 
 /// The expiries of one search lie in one such interval, which bounds the blocks that it reads.
 const EXPIRY_INTERVAL_MS: u64 = 10_000;
@@ -118,7 +118,6 @@ impl Server {
                     connection.send_proof(&source, index);
                 }
             }
-            self.evict_stalled_readers();
             if request_counts.is_empty() {
                 return Ok(lookup);
             }

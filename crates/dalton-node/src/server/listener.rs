@@ -5,16 +5,14 @@ use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use dalton_admission::{Listener, Origin, Penalty, Resource};
+use dalton_admission::{ClientSocket, Listener, Origin, Penalty, Resource, Thread, UnparsedInput};
 use dalton_client_protocol::{
     Clearance, FrameReader, Hello, Login, MAX_REQUEST_BYTES, ProtocolError, Query, QueryError,
     Reader, Reply, Request, RequestId, Requirement, TokenError, append_frame,
 };
-use dalton_http::{GatewayRequest, GatewayRequests};
+use dalton_http::{CountedReply, GatewayRequest, GatewayRequests};
 use dalton_types::{AuctionId, PublicKey};
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -29,20 +27,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const TLS_HANDSHAKE_RECORD: u8 = 22;
 /// How long a closing connection has to receive the reason.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 /// The requests that one connection has handled before others get a turn.
 const MAX_REQUESTS_PER_TURN: usize = 256;
 /// A read counts as at least this many, because few requests can be large.
 const MIN_REQUESTS_PER_READ: usize = 64;
-
-fn configure_socket(stream: &TcpStream) -> io::Result<()> {
-    let socket = SockRef::from(stream);
-    // Keeps a stalled reader's backlog in the process, where it is counted and limited.
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_notsent_lowat(128 << 10)?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
-    stream.set_nodelay(true)
-}
 
 /// What carries a connection.
 #[derive(Clone, Copy)]
@@ -94,10 +82,6 @@ pub trait Service: Sized + 'static {
     /// See [`GatewayRequest::BidRefused`].
     fn report_refused_bid(&self) {}
 
-    fn evict_stalled_readers(&self) {
-        self.get_connections().evict_stalled_readers();
-    }
-
     fn start_query(
         self: &Rc<Self>,
         connection: &Rc<Connection>,
@@ -109,8 +93,7 @@ pub trait Service: Sized + 'static {
             client.wait_for_query_turn().await;
             // Boxed, so that a query that waits for its turn is small.
             let reply = Box::pin(answer_permitted_query(&*server, &client, query)).await;
-            client.send_reply(request_id, reply.unwrap_or_else(Reply::Failed));
-            server.evict_stalled_readers();
+            client.send_reply(request_id, reply.map_or_else(Reply::Failed, |(reply, _)| reply));
         });
         if !is_started {
             connection.send_reply(request_id, Reply::Failed(QueryError::Overloaded));
@@ -156,7 +139,7 @@ pub trait Service: Sized + 'static {
                 tracing::warn!(connection_count, "refused client connections: {reason}");
             }
             let connection = self.clone().serve_socket(stream, permit.origin.clone(), refusal);
-            spawn_local(permit.run_connection(Box::pin(connection)));
+            spawn_local(permit.run_connection(Thread::Clients, connection));
         }
     }
 
@@ -168,12 +151,21 @@ pub trait Service: Sized + 'static {
                     self.report_refused_bid();
                     continue;
                 }
-                GatewayRequest::Connection { stream, login } => spawn_local(
-                    self.clone().serve_connection(stream, origin, None, Channel::Http(login)),
-                ),
-                GatewayRequest::Query { query, login, reply_sender } => spawn_local(
-                    self.clone().serve_gateway_query(query, login, origin, reply_sender),
-                ),
+                GatewayRequest::Connection { stream, login } => {
+                    let channel = Channel::Http(login);
+                    let task =
+                        self.clone().serve_connection(stream, None, origin.clone(), None, channel);
+                    spawn_local(origin.run_task(Thread::Clients, task))
+                }
+                GatewayRequest::Query { query, login, reply_sender } => {
+                    let task = self.clone().serve_gateway_query(
+                        query,
+                        login,
+                        origin.clone(),
+                        reply_sender,
+                    );
+                    spawn_local(origin.run_task(Thread::Clients, task))
+                }
             };
         }
     }
@@ -183,7 +175,7 @@ pub trait Service: Sized + 'static {
         query: Query,
         login: Option<Login>,
         origin: Origin,
-        mut reply_sender: oneshot::Sender<Result<Reply, QueryError>>,
+        mut reply_sender: oneshot::Sender<Result<CountedReply, QueryError>>,
     ) {
         let registration = self.get_connections().add_connection(origin);
         let connection = &registration.connection;
@@ -205,20 +197,20 @@ pub trait Service: Sized + 'static {
 
     async fn serve_socket(
         self: Rc<Self>,
-        socket: TcpStream,
+        socket: ClientSocket,
         origin: Origin,
         refusal: Option<String>,
     ) -> io::Result<()> {
-        configure_socket(&socket)?;
+        let input = Some(socket.get_unparsed_input());
         let (tls, mut first_byte) = (&self.get_access_config().tls, [0]);
-        timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await??;
+        timeout(HANDSHAKE_TIMEOUT, socket.get_stream().peek(&mut first_byte)).await??;
         if first_byte == [TLS_HANDSHAKE_RECORD] {
-            origin.yield_thread(Resource::ClientThread).await;
             let (stream, session_id) =
                 timeout(HANDSHAKE_TIMEOUT, tls.accept_session(socket)).await??;
-            self.serve_connection(stream, origin, refusal, Channel::Tls { session_id }).await;
+            self.serve_connection(stream, input, origin, refusal, Channel::Tls { session_id })
+                .await;
         } else {
-            self.serve_connection(socket, origin, refusal, Channel::Plaintext).await;
+            self.serve_connection(socket, input, origin, refusal, Channel::Plaintext).await;
         }
         Ok(())
     }
@@ -226,6 +218,7 @@ pub trait Service: Sized + 'static {
     async fn serve_connection(
         self: Rc<Self>,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        socket_input: Option<UnparsedInput>,
         origin: Origin,
         refusal: Option<String>,
         channel: Channel,
@@ -241,7 +234,10 @@ pub trait Service: Sized + 'static {
         let read_input = async {
             let reason = match refusal {
                 Some(reason) => reason,
-                None => match self.read_requests(&connection, &mut reader, &hello, channel).await {
+                None => match self
+                    .read_requests(&connection, &mut reader, socket_input, &hello, channel)
+                    .await
+                {
                     Err(ProtocolError::Closed | ProtocolError::Io(_)) => return,
                     Err(error) => {
                         connection.origin.add_penalty(
@@ -298,6 +294,7 @@ pub trait Service: Sized + 'static {
         self: &Rc<Self>,
         connection: &Rc<Connection>,
         reader: impl AsyncRead + Unpin,
+        socket_input: Option<UnparsedInput>,
         hello: &Hello,
         channel: Channel,
     ) -> Result<(), ProtocolError> {
@@ -306,10 +303,12 @@ pub trait Service: Sized + 'static {
             return Ok(());
         };
         handshake?;
-        let mut turn_request_count = 0;
+        let (mut turn_request_count, mut buffer_memory) = (0, connection.origin.reserve_memory(0));
         loop {
             connection.wait_for_output_space().await;
-            let first_request = frames.read_frame().await?;
+            let first_request =
+                frames.read_counted_frame(|size_bytes| buffer_memory.set_size(size_bytes)).await?;
+            socket_input.iter().for_each(UnparsedInput::release_memory);
             connection.origin.wait_until_resumed().await;
             if !matches!(first_request, Request::Submit { .. } | Request::SubmitAcknowledged { .. })
             {
@@ -442,100 +441,9 @@ impl Service for Server {
             Ok(request_count + 1)
         });
         self.queue_submissions(submissions);
-        self.evict_stalled_readers();
         result
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::cell::RefCell;
-
-    use dalton_admission::Origins;
-    use dalton_client_protocol::encode_frame;
-    use dalton_types::{ChainId, ValidatorIndex};
-    use tokio::io::AsyncWriteExt;
-
-    use super::*;
-
-    struct QueryRecorder {
-        access: AccessConfig,
-        connections: Connections,
-        queries: RefCell<Vec<Query>>,
-    }
-
-    impl Service for QueryRecorder {
-        fn get_connections(&self) -> &Connections {
-            &self.connections
-        }
-
-        fn get_hello(&self) -> Hello {
-            Hello::new(ChainId::ZERO, ValidatorIndex(0))
-        }
-
-        fn get_access_config(&self) -> &AccessConfig {
-            &self.access
-        }
-
-        async fn find_clearance(&self, _: &Connection, _: Reader) -> Result<Clearance, QueryError> {
-            Err(QueryError::Unavailable)
-        }
-
-        async fn find_auctioneer(
-            &self,
-            _: &Connection,
-            _: AuctionId,
-        ) -> Result<PublicKey, QueryError> {
-            Err(QueryError::Unavailable)
-        }
-
-        async fn answer_query(&self, _: &Connection, query: Query) -> Result<Reply, QueryError> {
-            self.queries.borrow_mut().push(query);
-            Ok(Reply::Pending)
-        }
-
-        fn handle_requests(
-            self: &Rc<Self>,
-            connection: &Rc<Connection>,
-            requests: impl Iterator<Item = Result<Request, ProtocolError>>,
-        ) -> Result<usize, ProtocolError> {
-            let start_query = |request| {
-                let Ok(Request::Query { request_id, query }) = request else { unreachable!() };
-                self.start_query(connection, request_id, query);
-            };
-            Ok(requests.map(start_query).count())
-        }
-    }
-
-    #[tokio::test]
-    async fn a_query_overtakes_the_backlog_of_another_address() {
-        let chain = dalton_types::testing::TestChain::new(&[1], 0);
-        let access =
-            AccessConfig::new(None, chain.context, &chain.validator_keys[0], None).unwrap();
-        let (connections, queries) = Default::default();
-        let (server, origins) =
-            (Rc::new(QueryRecorder { access, connections, queries }), Origins::default());
-        let (tasks, mut clients) = (tokio::task::LocalSet::new(), Vec::new());
-        for (host, query) in [(1, Query::Status); 200].into_iter().chain([(2, Query::Archives)]) {
-            let (mut client, stream) = tokio::io::duplex(1 << 16);
-            let queries = encode_frame(&Request::Query { request_id: 0, query }).repeat(64);
-            client.write_all(&[encode_frame(&server.get_hello()), queries].concat()).await.unwrap();
-            clients.push(client);
-            let origin = origins.create_origin([127, 0, 0, host].into(), Instant::now());
-            tasks.spawn_local(server.clone().serve_connection(
-                stream,
-                origin,
-                None,
-                Channel::Http(None),
-            ));
-        }
-        let wait_for_answers = async {
-            while server.queries.borrow().len() < 64 * clients.len() {
-                tokio::task::yield_now().await;
-            }
-        };
-        tasks.run_until(wait_for_answers).await;
-        let index = server.queries.borrow().iter().position(|&query| query == Query::Archives);
-        assert!(index < Some(64), "{index:?}");
-    }
-}
+mod tests;

@@ -4,35 +4,39 @@
 //! finds it in the ledger and reports its position, or it does not, and then any block that holds
 //! it is published after the registration. So no commit can fall between lookup and waiting.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::time::Instant;
 
-use dalton_admission::{Penalty, RequestGuard, Reservation, SharedBudget};
+use dalton_admission::{Penalty, RequestGuard, Reservation, SharedBudget, Usage};
 use dalton_client_protocol::{MAX_AWAITED_TRANSACTIONS, RequestId, Response, decode_submission};
 use dalton_types::{CommittedBlock, Height, Refusal, Timestamp, Transaction, TransactionId};
 use foldhash::HashMap;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{unconstrained, yield_now};
 
+use super::Server;
 use super::blocks::DiskLane;
 use super::connection::{Connection, ProofSource};
 use super::expired::ExpiredSubmission;
-use super::{Server, Service};
 use crate::admission::{AdmissionResult, Submission, SubmissionContext};
 
 /// The block time between scans for waiters that have expired or whose connection has closed.
 const SWEEP_INTERVAL_MS: u64 = 1000;
 /// The limit on resubmitted transactions whose block is yet to be loaded.
 const MAX_RESUBMISSIONS: usize = 1 << 18;
+/// The proofs that are created before other tasks run. They take a few milliseconds.
+const MAX_PROOFS_PER_TURN: usize = 4096;
 
 type Resubmission = (SubmissionContext, u32, Reservation);
 
 pub struct Submissions {
+    /// Each list is sorted by connection id.
     waiters: RefCell<HashMap<TransactionId, Vec<Waiter>>>,
-    waiter_count: Cell<usize>,
+    waiter_counts: RefCell<Usage>,
     /// The index of each resubmitted transaction, grouped so that a block is loaded once.
     resubmissions: RefCell<BTreeMap<Height, Vec<Resubmission>>>,
     resubmission_budget: SharedBudget,
@@ -48,48 +52,66 @@ struct Waiter {
 
 impl Default for Submissions {
     fn default() -> Self {
-        let (waiters, waiter_count, resubmissions, resubmission_queued) = Default::default();
+        let (waiters, waiter_counts, resubmissions, resubmission_queued) = Default::default();
         let resubmission_budget = SharedBudget::new(MAX_RESUBMISSIONS);
-        Self { waiters, waiter_count, resubmissions, resubmission_budget, resubmission_queued }
+        Self { waiters, waiter_counts, resubmissions, resubmission_budget, resubmission_queued }
     }
 }
 
 impl Submissions {
+    fn get_waiter_count(&self) -> usize {
+        self.waiter_counts.borrow().get_total_amount()
+    }
+
     fn add_waiter(&self, connection: &Rc<Connection>, id: TransactionId) {
         let mut all_waiters = self.waiters.borrow_mut();
         let waiters = all_waiters.entry(id).or_insert_with(|| Vec::with_capacity(1));
-        match waiters.iter_mut().find(|waiter| Rc::ptr_eq(&waiter.connection, connection)) {
-            Some(waiter) => waiter.request_count += 1,
-            None => {
+        match waiters.binary_search_by_key(&connection.id, |waiter| waiter.connection.id) {
+            Ok(index) => waiters[index].request_count += 1,
+            Err(index) => {
                 let _request = connection.origin.start_request();
-                waiters.push(Waiter { connection: connection.clone(), request_count: 1, _request });
+                waiters.insert(
+                    index,
+                    Waiter { connection: connection.clone(), request_count: 1, _request },
+                );
                 connection.awaited_count.update(|count| count + 1);
-                self.waiter_count.update(|count| count + 1);
+                self.waiter_counts.borrow_mut().replace_amount(
+                    connection.origin.get_address(),
+                    0,
+                    1,
+                );
             }
         }
     }
 
     fn cancel_request(&self, submission_context: &SubmissionContext) {
-        if let Entry::Occupied(mut entry) =
-            self.waiters.borrow_mut().entry(submission_context.transaction_id)
+        let SubmissionContext { transaction_id, connection_id, .. } = *submission_context;
+        if let Entry::Occupied(mut entry) = self.waiters.borrow_mut().entry(transaction_id)
+            && let Ok(index) =
+                entry.get().binary_search_by_key(&connection_id, |it| it.connection.id)
         {
-            let is_empty = self.remove_waiters(entry.get_mut(), |waiter| {
-                waiter.request_count -=
-                    u64::from(waiter.connection.id == submission_context.connection_id);
-                waiter.request_count == 0
-            });
-            if is_empty {
+            let waiters = entry.get_mut();
+            waiters[index].request_count -= 1;
+            if waiters[index].request_count == 0 {
+                self.release_waiter(waiters.remove(index));
+            }
+            if waiters.is_empty() {
                 entry.remove();
             }
         }
     }
 
-    fn send_proofs(&self, block: &CommittedBlock) {
-        let (mut all_waiters, source) = (self.waiters.borrow_mut(), ProofSource::new(block));
+    async fn send_proofs(&self, block: &CommittedBlock) {
+        let (source, mut proof_count) = (ProofSource::new(block), 0);
         for (entry, index) in block.body.entries.iter().zip(0..) {
-            if let Some(mut waiters) = all_waiters.remove(&entry.id) {
-                waiters.iter().for_each(|waiter| waiter.connection.send_proof(&source, index));
-                self.remove_waiters(&mut waiters, |_| true);
+            let waiters = self.waiters.borrow_mut().remove(&entry.id);
+            for waiter in waiters.unwrap_or_default() {
+                waiter.connection.send_proof(&source, index);
+                self.release_waiter(waiter);
+                proof_count += 1;
+                if proof_count % MAX_PROOFS_PER_TURN == 0 {
+                    yield_now().await;
+                }
             }
         }
     }
@@ -98,23 +120,18 @@ impl Submissions {
         let mut all_waiters = self.waiters.borrow_mut();
         all_waiters.retain(|id, waiters| {
             let is_expired = id.is_expired_at(block_time_ms);
-            !self.remove_waiters(waiters, |waiter| is_expired || waiter.connection.is_closed())
+            let removed =
+                waiters.extract_if(.., |waiter| is_expired || waiter.connection.is_closed());
+            removed.for_each(|waiter| self.release_waiter(waiter));
+            !waiters.is_empty()
         });
         let capacity = 4 * all_waiters.len();
         all_waiters.shrink_to(capacity);
     }
 
-    /// Returns whether no waiter remains.
-    fn remove_waiters(
-        &self,
-        waiters: &mut Vec<Waiter>,
-        should_remove: impl FnMut(&mut Waiter) -> bool,
-    ) -> bool {
-        for waiter in waiters.extract_if(.., should_remove) {
-            waiter.connection.awaited_count.update(|count| count - 1);
-            self.waiter_count.update(|count| count - 1);
-        }
-        waiters.is_empty()
+    fn release_waiter(&self, Waiter { connection, .. }: Waiter) {
+        connection.awaited_count.update(|count| count - 1);
+        self.waiter_counts.borrow_mut().replace_amount(connection.origin.get_address(), 1, 0);
     }
 }
 
@@ -138,8 +155,8 @@ impl Server {
         // Bids and controls have twice the limit, so that transfers cannot crowd them out.
         let limit_factor = if transaction.get_body().operation.has_priority() { 2 } else { 1 };
         let max_waiter_count = limit_factor * self.backend.limits.max_pending_submissions as usize;
-        if self.submissions.waiter_count.get() >= max_waiter_count
-            || connection.awaited_count.get() >= MAX_AWAITED_TRANSACTIONS
+        if connection.awaited_count.get() >= MAX_AWAITED_TRANSACTIONS
+            || !self.find_waiter_capacity(connection, max_waiter_count)
         {
             self.report_overload(&transaction, received_at);
             return Err(Refusal::Overloaded);
@@ -153,6 +170,43 @@ impl Server {
         };
         self.submissions.add_waiter(connection, transaction_id);
         Ok(Submission { submission_context, transaction, origin, received_at })
+    }
+
+    /// Returns whether fewer than `max_count` waiters exist, if necessary after closing connections
+    /// of the addresses that have over twice as many as that of `newcomer`.
+    ///
+    /// Their submissions can still commit, so none is refused or dropped. A client that submits one
+    /// again gets its certificate.
+    fn find_waiter_capacity(&self, newcomer: &Connection, max_count: usize) -> bool {
+        let counts = self.submissions.waiter_counts.borrow();
+        if counts.get_total_amount() < max_count {
+            return true;
+        }
+        let protected_count = 2 * (counts.get_amount(newcomer.origin.get_address()) + 1);
+        let largest_user = counts.find_largest_user();
+        if largest_user.is_none_or(|address| counts.get_amount(address) <= protected_count) {
+            return false;
+        }
+        let get_address_count = |it: &Connection| counts.get_amount(it.origin.get_address());
+        let mut connections = Vec::from_iter(self.connections.by_id.borrow().values().cloned());
+        connections.retain(|it| it.awaited_count.get() > 0 && !it.is_closed());
+        connections
+            .sort_by_cached_key(|it| Reverse((get_address_count(it), it.awaited_count.get())));
+        let mut open_count: usize = connections.iter().map(|it| it.awaited_count.get()).sum();
+        for connection in connections.iter().filter(|it| get_address_count(it) > protected_count) {
+            // It frees more than one waiter, so that the sweep is rare.
+            if open_count < max_count - max_count / 16 {
+                break;
+            }
+            open_count -= connection.awaited_count.get();
+            connection.send_closing(format!(
+                "the limit of {max_count} pending submissions is reached, and this address has the \
+                 most; accepted transactions can still commit"
+            ));
+        }
+        drop(counts);
+        self.submissions.sweep_waiters(Timestamp(0));
+        self.submissions.get_waiter_count() < max_count
     }
 
     pub fn queue_submissions(&self, submissions: Vec<Submission>) {
@@ -182,7 +236,7 @@ impl Server {
         loop {
             height = height.add_blocks(1);
             recent_blocks.wait_for_height(height).await;
-            if self.submissions.waiter_count.get() == 0 {
+            if self.submissions.get_waiter_count() == 0 {
                 height = recent_blocks.get_last_height();
                 continue;
             }
@@ -192,8 +246,7 @@ impl Server {
                 height = recent_blocks.get_last_height();
                 continue;
             };
-            self.submissions.send_proofs(&block);
-            self.evict_stalled_readers();
+            self.submissions.send_proofs(&block).await;
             let time_ms = block.record.header.time_ms;
             if time_ms >= next_sweep_ms {
                 next_sweep_ms = time_ms.add_ms(SWEEP_INTERVAL_MS);
@@ -308,7 +361,12 @@ impl Server {
             let source = block.as_deref().map(ProofSource::new);
             let submission_contexts =
                 submissions.resubmissions.borrow_mut().remove(&height).unwrap_or_default();
-            for (submission_context, index, _) in submission_contexts {
+            for ((submission_context, index, _), proof_count) in
+                submission_contexts.into_iter().zip(1..)
+            {
+                if proof_count % MAX_PROOFS_PER_TURN == 0 {
+                    yield_now().await;
+                }
                 match (self.find_connection(submission_context.connection_id), &source) {
                     (Some(connection), Ok(source)) => connection.send_proof(source, index),
                     (Some(connection), Err(_)) => {
@@ -318,7 +376,6 @@ impl Server {
                     (None, _) => {}
                 }
             }
-            self.evict_stalled_readers();
             yield_now().await;
         }
     }

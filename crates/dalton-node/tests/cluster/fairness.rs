@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use dalton_client::protocol::{Query, QueryError, Reply, Request, encode_frame};
+use dalton_client::protocol::{Query, QueryError, Reply, Request, Response, encode_frame};
 use dalton_types::{AuctionId, Height, Operation, Refusal, Signature, Transaction};
 use serde_json::json;
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::harness::{Cluster, RawConnection, encode_submission, get_unix_time_ms, wait_until};
 use crate::http_client::{HttpClient, encode_hex};
@@ -145,5 +146,55 @@ async fn one_address_cannot_fill_the_query_queue_of_the_protocol_thread() {
         for _ in 0..63 {
             assert_ne!(connection.read_reply().await, Reply::Failed(QueryError::Overloaded));
         }
+    }
+}
+
+#[tokio::test]
+async fn a_submission_displaces_the_pending_ones_of_the_largest_address_which_still_commit() {
+    let mut cluster = Cluster::create(1, |_| {});
+    cluster.configs[0].limits.max_pending_submissions = 10;
+    let pause = Arc::new(tokio::sync::Mutex::new(()));
+    let thread_pause = pause.clone();
+    let wait_for_resume = drop_events(move |_, _| {
+        drop(thread_pause.blocking_lock());
+        false
+    });
+    cluster.start_node(0, Some(wait_for_resume));
+    cluster.wait_for_status(0, |status| status.is_available).await;
+    let pause_guard = pause.lock().await;
+    // The protocol thread stops at its next event, so submissions accumulate.
+    let (mut largest, mut transfers) = (cluster.open_connection(0).await, Vec::new());
+    loop {
+        transfers.push(cluster.sign_transfer(1));
+        let barrier = Request::Query { request_id: 0, query: Query::ArchiveStatus };
+        let submission = encode_submission(0, &transfers[transfers.len() - 1]);
+        largest.send_bytes(&[submission, encode_frame(&barrier)].concat()).await;
+        let mut is_refused = false;
+        loop {
+            match largest.read_response().await {
+                Response::Reply { .. } => break,
+                response => is_refused |= matches!(response, Response::Refused { .. }),
+            }
+        }
+        if is_refused {
+            transfers.pop();
+            break;
+        }
+    }
+
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let mut socket = socket.connect(cluster.configs[0].client_listen_address).await.unwrap();
+    transfers.push(cluster.sign_transfer(2));
+    let submission = encode_submission(0, &transfers[transfers.len() - 1]);
+    socket.write_all(&[encode_frame(&largest.hello), submission].concat()).await.unwrap();
+    let response = largest.read_response().await;
+    assert!(matches!(response, Response::Closing { .. }), "{response:?}");
+    drop(pause_guard);
+    let mut connection = cluster.open_connection(0).await;
+    for id in transfers.iter().map(Transaction::get_id) {
+        let query = Query::Transaction(id);
+        wait_until(async || matches!(connection.send_query(query).await, Reply::Committed(_)))
+            .await;
     }
 }
