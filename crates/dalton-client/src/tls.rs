@@ -111,7 +111,7 @@ impl ClientTls {
 }
 
 /// Returns the key that the node has proven to hold, which the caller must check.
-pub(crate) async fn start_node_key_session(
+pub async fn start_node_key_session(
     socket: TcpStream,
 ) -> io::Result<(TlsStream<TcpStream>, PublicKey)> {
     static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
@@ -124,7 +124,7 @@ pub(crate) async fn start_node_key_session(
 }
 
 /// Returns a value that the two ends of this session share with no other session.
-pub(crate) fn export_session_id<Side>(session: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
+pub fn export_session_id<Side>(session: &ConnectionCommon<Side>) -> io::Result<[u8; 32]> {
     session.export_keying_material([0; 32], TLS_EXPORTER_LABEL, None).map_err(io::Error::other)
 }
 
