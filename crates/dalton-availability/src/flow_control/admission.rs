@@ -88,7 +88,7 @@ impl FlowController {
         let validators = &env.identity.context.validators;
         let describe_path = |peer| {
             let path = self.get_path(peer);
-            let mut bytes_per_s = get_usable_rate(path.bottleneck_bytes_per_s);
+            let mut bytes_per_s = get_usable_rate(path.get_bottleneck_bytes_per_s());
             if self.window.has_standing_queue() && path.forward_delay > MIN_QUEUE {
                 bytes_per_s = bytes_per_s.min(self.window.get_bytes_per_s());
             }

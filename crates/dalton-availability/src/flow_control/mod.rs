@@ -23,8 +23,8 @@ use dalton_types::{
 };
 
 use self::processing::ProcessingRate;
-use self::receipt::Path;
 pub use self::receipt::{ArrivalMeter, Receipt, ReceiptRequest};
+use self::receipt::{BOTTLENECK_LIFETIME, Path};
 use self::window::{MIN_QUEUE, Sample, TARGET_QUEUE, Window};
 use crate::dissemination::StreamMessage;
 use crate::timing::BACKLOGGED_LINK_DELAY;
@@ -93,6 +93,7 @@ pub struct FlowController {
     pending_requests: VecDeque<PendingRequest>,
     last_request: PendingRequest,
     burst_count: u16,
+    last_burst_at: MonotonicTime,
     paths: BTreeMap<ValidatorIndex, Path>,
     links: BTreeMap<ValidatorIndex, LinkStatus>,
     /// The peers for which chunks waited in the transport at the last link status, and at the last two.
@@ -169,7 +170,9 @@ impl FlowController {
         self.paced_until = (self.paced_until.max(now) + duration).min(now + MAX_PACING_DEBT);
         self.sent_bytes += output.sent_bytes;
         let is_burst = output.direct_chunk_count > 1 && output.sent_bytes >= MIN_BURST_BYTES;
-        self.burst_count = self.burst_count.wrapping_add(is_burst.into());
+        if is_burst {
+            (self.burst_count, self.last_burst_at) = (self.burst_count.wrapping_add(1), now);
+        }
         if self.get_free_bytes(now) == 0 && !self.is_fetch_awaited {
             self.limited_at = Some(now);
         }
@@ -217,6 +220,7 @@ impl FlowController {
     pub fn handle_link_statuses(&mut self, env: &mut Environment, links: &[LinkStatus]) {
         let now = env.now.monotonic;
         self.window.handle_tick(now);
+        self.expire_bottlenecks(env);
         self.links = links.iter().map(|link| (link.peer, *link)).collect();
         let has_unsent_chunks = |link: &&LinkStatus| {
             link.queue_delay > BACKLOGGED_LINK_DELAY
@@ -252,6 +256,30 @@ impl FlowController {
         self.acknowledge_requests(env);
     }
 
+    /// Light traffic has no bursts, so nothing else would show that a bottleneck has ended. Saturated
+    /// links confirm theirs without any.
+    fn expire_bottlenecks(&mut self, env: &Environment) {
+        if self.is_saturated() {
+            return;
+        }
+        let (now, mut has_expired) = (env.now.monotonic, false);
+        for path in self.paths.values_mut() {
+            has_expired |= path.expire_measurement(now);
+            if self.last_burst_at + BOTTLENECK_LIFETIME < now {
+                path.burst_count = self.burst_count;
+            }
+        }
+        if has_expired {
+            self.update_bottleneck(env);
+        }
+    }
+
+    fn update_bottleneck(&mut self, env: &Environment) {
+        let get_bottleneck =
+            |peer| Reverse(self.get_path(peer).get_bottleneck_bytes_per_s().unwrap_or(u32::MAX));
+        self.bottleneck_bytes_per_s = find_majority_value(env, get_bottleneck).map(|rate| rate.0);
+    }
+
     fn update_awaited_fetch(&mut self, env: &Environment) {
         let are_commits_paused = env.recovery.are_commits_paused(env.now.monotonic);
         // A lagging peer gets no new batches, so each one would add to what it must fetch.
@@ -281,9 +309,7 @@ impl FlowController {
         let (now, sent_at, previous) =
             (env.now.monotonic, pending.request.sent_at, pending.previous);
 
-        let get_bottleneck =
-            |peer| Reverse(self.get_path(peer).bottleneck_bytes_per_s.unwrap_or(u32::MAX));
-        self.bottleneck_bytes_per_s = find_majority_value(env, get_bottleneck).map(|rate| rate.0);
+        self.update_bottleneck(env);
         let usable_bytes_per_s = get_usable_rate(self.bottleneck_bytes_per_s);
         let max_missing_bytes = MIN_OVERFLOW_BYTES
             .max((pending.offset_bytes - previous.offset_bytes) / OVERFLOW_DIVISOR);

@@ -7,6 +7,8 @@ use dalton_types::MonotonicTime;
 
 /// Jitter can spread one burst, so each lowers the estimate of a bottleneck by at most this factor.
 const MAX_BOTTLENECK_DECREASE: u32 = 8;
+/// A bottleneck limits nothing unless a burst has measured it within this time.
+pub(super) const BOTTLENECK_LIFETIME: Duration = Duration::from_secs(2);
 /// The payload of two chunks that fit a packet of 1,500 bytes.
 const MAX_SHARED_PACKET_BYTES: usize = 1250;
 
@@ -60,10 +62,13 @@ impl ArrivalMeter {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Path {
     pub request_number: u64,
-    burst_count: u16,
+    /// The owner's bursts up to this count are measured, or too old for that.
+    pub burst_count: u16,
     pub missing_bytes: u64,
     /// No chunks arrive faster than this, even if they leave together. `None` until some have.
-    pub bottleneck_bytes_per_s: Option<u32>,
+    bottleneck_bytes_per_s: Option<u32>,
+    /// When a burst last confirmed that rate, for [`BOTTLENECK_LIFETIME`].
+    measured_at: Option<MonotonicTime>,
     /// How much longer than necessary the request took. The receipt's own delay does not count.
     pub forward_delay: Duration,
     /// `received_at - sent_at` for a request without that delay, on two unrelated clocks.
@@ -71,6 +76,16 @@ pub(super) struct Path {
 }
 
 impl Path {
+    /// Returns `None` unless a recent burst has measured the rate.
+    pub fn get_bottleneck_bytes_per_s(&self) -> Option<u32> {
+        self.measured_at.and(self.bottleneck_bytes_per_s)
+    }
+
+    /// Returns whether the measurement has just expired. Its rate still bounds the next decrease.
+    pub fn expire_measurement(&mut self, now: MonotonicTime) -> bool {
+        self.measured_at.take_if(|time| *time + BOTTLENECK_LIFETIME < now).is_some()
+    }
+
     /// `base_round_trip` is without queueing.
     pub fn record_receipt(
         &mut self,
@@ -98,5 +113,6 @@ impl Path {
             previous => previous,
         };
         self.bottleneck_bytes_per_s = lower_bound.map(|bound| bound.max(peak_bytes_per_s));
+        self.measured_at = follows_burst.then_some(now).or(self.measured_at);
     }
 }

@@ -282,6 +282,37 @@ fn a_bid_is_refused_only_if_at_most_f_stake_would_hold_it_at_the_close() {
 }
 
 #[test]
+fn a_bottleneck_without_a_recent_measurement_limits_nothing() {
+    let mut fixture = Fixture::new(6);
+    fixture.offer_load(2000, 250_000);
+    assert!(fixture.count_admitted_bids(300) < 1000);
+
+    // No request follows this burst until the bottleneck has ended.
+    fixture.flow.request_receipts(&mut fixture.harness.env);
+    fixture.answer_requests();
+    fixture.send_burst();
+    fixture.links.iter_mut().for_each(|link| link.bytes_per_s = FAST_BYTES_PER_S);
+    fixture.offer_load(3000, 0);
+    fixture.flow.request_receipts(&mut fixture.harness.env);
+    fixture.answer_requests();
+    for duration_ms in [0, 200] {
+        (0..duration_ms).for_each(|_| fixture.advance_time());
+        assert_eq!(fixture.count_admitted_bids(300), 10_000);
+        assert!(!fixture.flow.has_bottleneck(&fixture.harness.env));
+        assert!(fixture.flow.get_queue_limit(0, 0).free_bytes > SLOW_BYTES_PER_S);
+    }
+}
+
+#[test]
+fn an_expired_bottleneck_limits_bids_again_after_a_new_measurement() {
+    let mut fixture = Fixture::new(6);
+    for (duration_ms, bytes_per_s) in [(2000, 250_000), (3000, 0), (300, 250_000)] {
+        fixture.offer_load(duration_ms, bytes_per_s);
+    }
+    assert!(fixture.count_admitted_bids(300) < 1000);
+}
+
+#[test]
 fn receipts_with_extreme_values_limit_nothing() {
     let mut fixture = Fixture::new(0);
     fixture.links[4..].iter_mut().for_each(|link| link.is_silent = true);
