@@ -146,7 +146,7 @@ impl EarlyBids {
     }
 }
 
-fn is_due(cutoff_ms: Timestamp, now_ms: Timestamp) -> bool {
+pub(crate) fn is_due(cutoff_ms: Timestamp, now_ms: Timestamp) -> bool {
     cutoff_ms.get_ms_since(now_ms) + SlotKind::Bid.get_spacing_ms() <= BID_SLOT_WINDOW_MS
 }
 

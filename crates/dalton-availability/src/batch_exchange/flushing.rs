@@ -10,7 +10,7 @@ use dalton_types::{
 };
 
 use super::BatchExchange;
-use crate::batch_builder::{BatchContents, MAX_BID_BURST_BYTES};
+use crate::batch_builder::{BatchContents, MAX_BID_BURST_BYTES, is_due};
 use crate::dissemination::{FlushedBatch, StreamKind};
 use crate::timing::{
     BID_WINDOW_MARGIN, CLOCK_SPREAD_MARGIN, FLUSH_MARGINS, MAX_SLOT_LEAD_MS, MAX_SLOT_WAIT_MS,
@@ -242,7 +242,17 @@ impl BatchExchange {
         chain: &impl ChainView,
         kind: SlotKind,
     ) -> Option<Timestamp> {
-        let slot = self.slots.find_free_slot(env, kind);
+        let mut slot = self.slots.find_free_slot(env, kind);
+        // With every second slot unusable, the current one can precede the window of a due bid.
+        if kind == SlotKind::Bid
+            && let Some(slot_ms) = slot
+            && let Some(cutoff_ms) =
+                chain.get_application().find_next_cutoff(slot_ms.add_ms(BID_SLOT_WINDOW_MS))
+            && is_due(cutoff_ms, env.now.to_timestamp())
+        {
+            let next_ms = slot_ms.add_ms(self.slots.get_spacing_ms(env, kind));
+            slot = self.slots.find_slot_at(env, kind, next_ms);
+        }
         let can_flush = match kind {
             SlotKind::Bid => env.can_use_bid_slots(),
             SlotKind::Regular => env.can_close(),

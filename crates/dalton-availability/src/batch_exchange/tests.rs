@@ -301,3 +301,28 @@ fn many_repeated_bids_leave_in_small_batches_well_before_the_cutoff() {
     assert_eq!(sizes.iter().sum::<usize>(), total_bytes);
     assert!(sizes.iter().all(|&size_bytes| size_bytes < total_bytes / 10), "{sizes:?}");
 }
+
+#[test]
+fn a_restarted_owner_flushes_each_due_bid_in_a_bid_slot_of_its_cutoff() {
+    for cutoff_ms in (1600..1620).map(get_time) {
+        let mut fixture = Fixture::with_logged_reservation(get_time(500));
+        fixture.harness.chain.application.cutoff_ms = Some(cutoff_ms);
+        fixture.sync_reservation();
+        fixture.harness.set_time(cutoff_ms.get_ms_since(get_time(590)));
+        let Fixture { harness: Harness { env, chain, keys, .. }, batches } = &mut fixture;
+        batches.update_allowances(env, chain);
+        let (auction_id, payload) = (AuctionId::ZERO, vec![0; 100]);
+        let operation = Operation::Bid { auction_id, bid_id: 0, version: 1, payload };
+        let bid = keys.sign_operation(0, get_time(10_000), operation);
+        batches
+            .admit_transaction(env, chain, bid, AdmissionClass::Reserved, Some(cutoff_ms))
+            .unwrap();
+        batches.flush_batches(env, chain);
+        batches.handle_bid_timer(env, chain);
+        let slots: Vec<_> = batches.builder.iter_uncommitted().map(|(slot, _)| slot).collect();
+        assert!(
+            matches!(slots[..], [Some(slot_ms)] if is_bid_slot_of_cutoff(slot_ms, cutoff_ms)),
+            "cutoff_ms={cutoff_ms}, slots={slots:?}"
+        );
+    }
+}
