@@ -3,12 +3,14 @@
 //! The vote names the last bid slot that those bids need. The certificate then shows whether all of
 //! this validator's bid slots up to that one are supported, and otherwise the auction's result names
 //! this validator: see [`dalton_types::CutoffCertificate::list_unconfirmed_validators`]. The vote also says
-//! whether this validator refused such a bid for overload.
+//! whether this validator refused or delayed such a bid.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use dalton_types::{BID_SLOT_WINDOW_MS, CopyId, Timestamp, ValidatorIndex, is_bid_slot_of_cutoff};
+use dalton_types::{
+    BID_SLOT_WINDOW_MS, CopyId, MonotonicTime, Timestamp, ValidatorIndex, is_bid_slot_of_cutoff,
+};
 
 use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, TIMELY_BID_MARGIN_MS};
 use crate::{Environment, UNKNOWN_CUTOFF_MS};
@@ -22,10 +24,12 @@ pub struct TimelyBids {
     recent_bids: VecDeque<(Timestamp, CopyId)>,
     /// The shortest ever measured, so that congestion cannot lengthen the lead.
     min_round_trips: BTreeMap<ValidatorIndex, Duration>,
-    /// The future cutoffs for which a timely bid was refused.
+    /// The cutoffs for which a timely bid was refused. A past one stays, because its vote may be queued.
     refused_cutoffs: BTreeSet<Timestamp>,
     /// When refused bids of unknown auctions arrived, within [`UNATTRIBUTED_REFUSAL_PERIOD_MS`].
     unattributed_refusals: BTreeSet<Timestamp>,
+    /// When a bid of any auction was last delayed.
+    delayed_at: Option<MonotonicTime>,
 }
 
 impl TimelyBids {
@@ -35,31 +39,25 @@ impl TimelyBids {
         self.recent_bids.push_back((now_ms, id));
     }
 
-    /// Records that a bid for `cutoff_ms`, which arrived `age` ago, was refused for overload.
+    /// Records that a bid for `cutoff_ms`, which arrived `age` ago, was refused.
     pub fn record_refusal(&mut self, env: &Environment, cutoff_ms: Timestamp, age: Duration) {
         let received_ms = env.now.to_timestamp().subtract_ms(age.as_millis() as u64);
+        let first_ms = received_ms.subtract_ms(UNATTRIBUTED_REFUSAL_PERIOD_MS);
         if cutoff_ms == UNKNOWN_CUTOFF_MS {
-            let first_ms = received_ms.subtract_ms(UNATTRIBUTED_REFUSAL_PERIOD_MS);
             self.unattributed_refusals = self.unattributed_refusals.split_off(&first_ms);
             self.unattributed_refusals.insert(received_ms);
         } else if !self.refused_cutoffs.contains(&cutoff_ms)
             && received_ms.add_ms(self.get_lead_ms(env)) <= cutoff_ms
         {
-            self.refused_cutoffs = self.refused_cutoffs.split_off(&received_ms);
+            self.refused_cutoffs = self.refused_cutoffs.split_off(&first_ms);
             self.refused_cutoffs.insert(cutoff_ms);
         }
     }
 
-    /// Records that a bid is delayed. That counts as a refusal once its admission would no longer be
-    /// timely for `cutoff_ms`, because no statement of the vote covers it then.
-    pub fn record_delay(&mut self, env: &Environment, cutoff_ms: Timestamp) {
-        let now_ms = env.now.to_timestamp();
-        if !self.refused_cutoffs.contains(&cutoff_ms)
-            && now_ms.add_ms(self.get_lead_ms(env)) > cutoff_ms
-        {
-            self.refused_cutoffs = self.refused_cutoffs.split_off(&now_ms);
-            self.refused_cutoffs.insert(cutoff_ms);
-        }
+    /// Records that a bid is delayed. That counts as a refusal for each cutoff whose vote is still to be
+    /// cast, and for which its admission would no longer be timely: no statement covers it then.
+    pub fn record_delay(&mut self, env: &Environment) {
+        self.delayed_at = Some(env.now.monotonic);
     }
 
     /// Returns [`dalton_types::BidStatement::is_overloaded`] for the own vote before `cutoff_ms`.
@@ -67,7 +65,9 @@ impl TimelyBids {
         let first_ms = cutoff_ms.subtract_ms(UNATTRIBUTED_REFUSAL_PERIOD_MS);
         let is_timely =
             |received_ms: &Timestamp| received_ms.add_ms(self.get_lead_ms(env)) <= cutoff_ms;
+        let deadline = env.now.get_monotonic_time_at(cutoff_ms.subtract_ms(self.get_lead_ms(env)));
         self.refused_cutoffs.contains(&cutoff_ms)
+            || self.delayed_at > Some(deadline)
             || self.unattributed_refusals.range(first_ms..).next().is_some_and(is_timely)
     }
 
@@ -131,9 +131,31 @@ mod tests {
         for (lead_ms, expected) in [(TIMELY_BID_MARGIN_MS, false), (TIMELY_BID_MARGIN_MS - 1, true)]
         {
             harness.set_time(1000 - lead_ms);
-            bids.record_delay(&harness.env, get_time(1000));
+            bids.record_delay(&harness.env);
             assert_eq!(bids.has_refusal(&harness.env, get_time(1000)), expected);
         }
         assert!(!bids.has_refusal(&harness.env, get_time(2000)));
+    }
+
+    #[test]
+    fn a_delay_flags_each_cutoff_within_the_lead_and_a_past_one_whose_vote_is_still_queued() {
+        let (mut harness, mut bids) = (Harness::new(4), TimelyBids::default());
+        for peer in (1..4).map(ValidatorIndex) {
+            bids.record_round_trip(peer, Duration::from_millis(300));
+        }
+        harness.set_time(1010);
+        bids.record_delay(&harness.env);
+        let flags = [1000, 1050, 1100, 1250].map(|it| bids.has_refusal(&harness.env, get_time(it)));
+        assert_eq!(flags, [true, true, true, false]);
+    }
+
+    #[test]
+    fn a_refusal_keeps_the_flag_of_a_past_cutoff_whose_vote_is_still_queued() {
+        let (mut harness, mut bids) = (Harness::new(4), TimelyBids::default());
+        for (now_ms, cutoff_ms) in [(500, 1000), (1100, 2000)] {
+            harness.set_time(now_ms);
+            bids.record_refusal(&harness.env, get_time(cutoff_ms), Duration::ZERO);
+        }
+        assert!(bids.has_refusal(&harness.env, get_time(1000)));
     }
 }

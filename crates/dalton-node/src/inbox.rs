@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_network::InboundPermit;
-use dalton_types::{AuctionId, LinkStatus, TransactionId, ValidatorIndex, ValidatorStatus};
+use dalton_types::{
+    AuctionId, LinkStatus, Refusal, TransactionId, ValidatorIndex, ValidatorStatus,
+};
 use dalton_validator::{Event, Validator};
 
 use crate::admission::{Submission, VerifiedQueue};
@@ -71,6 +73,8 @@ struct State {
     refused_bids: BTreeMap<Option<AuctionId>, Instant>,
     /// The bids before, in and after verification, by arrival.
     waiting_bids: BTreeSet<(Instant, TransactionId)>,
+    /// The first arrival of a bid in the last round, whose events preceded its admission.
+    round_bid_received_at: Option<Instant>,
     backlogs: BTreeMap<BacklogKey, PeerBacklog>,
     /// See [`MAX_DEFERRAL`].
     next_round_at: Option<Instant>,
@@ -78,9 +82,7 @@ struct State {
 
 impl State {
     fn has_delayed_bid(&self) -> bool {
-        self.waiting_bids
-            .first()
-            .is_some_and(|(received_at, _)| received_at.elapsed() > MAX_BID_DELAY)
+        self.waiting_bids.first().is_some_and(|&(received_at, _)| is_delayed(received_at))
     }
 
     fn push_event(&mut self, event: QueuedEvent) {
@@ -109,8 +111,10 @@ impl State {
             let event = Event::BidRefused { auction_id, age: received_at.elapsed() };
             self.queues.events.push_front((event, None));
         }
-        if self.has_delayed_bid()
-            && (!self.queues.events.is_empty() || self.submissions.get_size_bytes() != [0; 2])
+        let has_input =
+            !self.queues.events.is_empty() || self.submissions.get_size_bytes() != [0; 2];
+        if self.round_bid_received_at.take().is_some_and(is_delayed)
+            || (has_input && self.has_delayed_bid())
         {
             self.queues.events.push_front((Event::BidDelayed, None));
         }
@@ -124,6 +128,10 @@ impl State {
         }
         event_count
     }
+}
+
+fn is_delayed(received_at: Instant) -> bool {
+    received_at.elapsed() > MAX_BID_DELAY
 }
 
 fn find_bid_key(submission: &Submission) -> Option<(Instant, TransactionId)> {
@@ -169,11 +177,29 @@ impl Inbox {
         self.0.update_state(|state| state.link_statuses = Some(statuses));
     }
 
-    /// Reports a bid that was refused for overload before it reached the protocol thread.
+    /// Reports `refusal` for the cutoff vote, if it concerns a bid that may be valid.
+    pub fn report_refusal(
+        &self,
+        auction_id: Option<AuctionId>,
+        received_at: Instant,
+        refusal: &Refusal,
+    ) {
+        if auction_id.is_some()
+            && matches!(
+                refusal,
+                Refusal::Overloaded | Refusal::RateLimited { .. } | Refusal::Unavailable
+            )
+        {
+            self.push_refused_bid(auction_id, received_at);
+        }
+    }
+
+    /// Reports a refused bid for the cutoff vote. `auction_id` is `None` if it was not decoded.
     pub fn push_refused_bid(&self, auction_id: Option<AuctionId>, received_at: Instant) {
         self.0.update_and_wake_if(|State { refused_bids, .. }| {
             let auction_id = auction_id.filter(|_| refused_bids.len() < MAX_REFUSED_AUCTIONS);
-            refused_bids.entry(auction_id).or_insert(received_at);
+            let first_at = refused_bids.entry(auction_id).or_insert(received_at);
+            *first_at = received_at.min(*first_at);
             false
         });
     }
@@ -245,6 +271,8 @@ impl Inbox {
                 );
             for key in round.submissions.iter().filter_map(find_bid_key) {
                 state.waiting_bids.remove(&key);
+                let first_at = state.round_bid_received_at.get_or_insert(key.0);
+                *first_at = key.0.min(*first_at);
             }
             let now = Instant::now();
             state.next_round_at.take_if(|next_round_at| *next_round_at <= now);
@@ -359,9 +387,23 @@ mod tests {
             } else {
                 inbox.push_submissions(bids);
                 assert!(is_delay_reported());
+                assert!(is_delay_reported(), "the admission follows the events of its round");
             }
             assert!(!is_delay_reported());
         }
+    }
+
+    #[test]
+    fn the_duration_of_its_own_round_delays_a_bid() {
+        let threads = ThreadGroup::default();
+        let (inbox, bids) = (Inbox::new(&threads), vec![create_bid(Duration::ZERO)]);
+        inbox.add_waiting_bids(&bids);
+        inbox.push_submissions(bids);
+        take_numbers(&inbox);
+        std::thread::sleep(2 * MAX_BID_DELAY);
+        let mut round = Queues::default();
+        assert!(inbox.take_round(&mut round, Instant::now()));
+        assert!(matches!(round.events.front(), Some((Event::BidDelayed, _))));
     }
 
     #[test]

@@ -38,18 +38,14 @@ impl<A: Application> Replica<A> {
         self.batches.admit_transaction(&mut self.env, &self.chain, transaction, class, cutoff_ms)
     }
 
-    /// Records for the cutoff vote that a bid, which arrived `age` ago, was refused for overload.
+    /// Records for the cutoff vote that a bid, which arrived `age` ago, was refused.
     pub fn record_refused_bid(&mut self, cutoff_ms: Timestamp, age: std::time::Duration) {
         self.batches.timely_bids.record_refusal(&self.env, cutoff_ms, age);
     }
 
     /// Records for the cutoff vote that a bid is delayed ahead of its admission.
     pub fn record_delayed_bid(&mut self) {
-        if let Some(cutoff_ms) =
-            self.chain.application.find_next_cutoff(self.env.now.to_timestamp())
-        {
-            self.batches.timely_bids.record_delay(&self.env, cutoff_ms);
-        }
+        self.batches.timely_bids.record_delay(&self.env);
     }
 
     /// Returns whether this validator has admitted the transaction and awaits its commit.

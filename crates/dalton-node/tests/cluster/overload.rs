@@ -171,6 +171,14 @@ async fn a_bid_beyond_max_pending_submissions_flags_only_its_own_cutoff() {
 }
 
 #[tokio::test]
+async fn a_bid_beyond_the_rate_limit_of_its_account_flags_only_its_own_cutoff() {
+    let mut cluster = Cluster::create(1, |_| {});
+    cluster.configs[0].limits.max_account_transactions_per_second = 50;
+    cluster.start_nodes(0..1).await;
+    check_overload_flag(&cluster).await;
+}
+
+#[tokio::test]
 async fn the_client_completes_a_burst_beyond_the_capacity() {
     let mut cluster = Cluster::create(4, |genesis| {
         genesis.parameters.capacity = Some(MIN_CAPACITY);
