@@ -8,11 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionClosing, AuctionId, AuctionSummary, BlockEntry, BlockInput, CUTOFF_GUARD_MS,
     CloseStatus, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, PublicKey,
-    RulesVersion, Timestamp, TransactionId, TransactionResult, ValidatorSet,
+    RulesVersion, Timestamp, TransactionId, TransactionResult, ValidatorMask, ValidatorSet,
 };
 
 use crate::bids::{BidBook, BidKey, Bids};
 use crate::departure::Departure;
+use crate::dropped_bids::add_unconfirmed_validators;
 use crate::market::Market;
 use crate::shared_limit::{HolderCounts, SharedLimit};
 
@@ -211,6 +212,12 @@ impl<'a> AuctionExecution<'a> {
             if let Some(summary) = departure.apply_to(auction) {
                 self.change_summary(id, |auction| *auction = summary);
             }
+        }
+    }
+
+    pub fn record_dropped_bids(&mut self, id: AuctionId, owners: ValidatorMask) {
+        if self.auctions.is_open(&id) {
+            self.change_summary(id, |summary| add_unconfirmed_validators(summary, owners));
         }
     }
 

@@ -18,6 +18,7 @@ use crate::archives::Archives;
 use crate::auctions::{AuctionExecution, check_auction_times};
 use crate::balances::Balances;
 use crate::departure::Departure;
+use crate::dropped_bids::list_dropped_bid_owners;
 use crate::epochs::{EpochExecution, list_named_accounts};
 use crate::market::{BidRequest, MarketExecution, Party};
 use crate::money::Money;
@@ -154,6 +155,10 @@ pub(crate) fn execute_block(
     let results: Vec<_> = (0..transactions.len()).map(execute_transaction).collect();
     let mut is_positioned = results.iter().map(Option::is_some);
     ids.retain(|_| is_positioned.next() == Some(true));
+    for (auction_id, owners) in list_dropped_bid_owners(input, &duplicates) {
+        block.auctions.record_dropped_bids(auction_id, owners);
+        block.market.record_dropped_bids(auction_id, owners);
+    }
 
     let BlockState {
         accounts,

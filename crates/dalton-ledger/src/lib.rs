@@ -10,6 +10,7 @@ mod balances;
 mod bids;
 mod collections;
 mod departure;
+mod dropped_bids;
 mod epochs;
 mod execution;
 mod history;

@@ -137,6 +137,11 @@ impl DuplicateDetector {
     pub fn claim_position(&mut self, index: usize) -> bool {
         !std::mem::replace(&mut self.is_positioned[self.id_numbers[index] as usize], true)
     }
+
+    /// Returns whether the id of the transaction at `index` has a position.
+    pub fn has_position(&self, index: usize) -> bool {
+        self.is_positioned[self.id_numbers[index] as usize]
+    }
 }
 
 /// Keeps the order within each bucket.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, AuctionPhase, BidContent, BlockInput, CUTOFF_GUARD_MS, Direction, LedgerEvent,
-    OutageRule, Timestamp, VoidReason, implement_borsh,
+    OutageRule, Timestamp, ValidatorMask, VoidReason, implement_borsh,
 };
 
 use super::book::{Bidder, OpenBook};
@@ -18,6 +18,7 @@ use crate::auctions::{Auctions, record_closing, record_cutoff_close};
 use crate::balances::Balances;
 use crate::collections::CowVec;
 use crate::departure::Departure;
+use crate::dropped_bids::add_unconfirmed_validators;
 
 /// The opening timeout also needs this many blocks after the closing one. Validators release their
 /// shares only when that block commits. After a stall it is followed by the blocks of up to 256
@@ -82,6 +83,13 @@ impl MarketExecution<'_> {
             if let Some(summary) = departure.apply_to(&self.market.auctions[&id].summary) {
                 Arc::make_mut(&mut self.market.auctions[&id]).summary = summary;
             }
+        }
+    }
+
+    pub fn record_dropped_bids(&mut self, id: AuctionId, owners: ValidatorMask) {
+        if self.market.auctions.get(&id).is_some_and(|it| it.phase == AuctionPhase::Open) {
+            let auction = Arc::make_mut(&mut self.market.auctions[&id]);
+            add_unconfirmed_validators(&mut auction.summary, owners);
         }
     }
 

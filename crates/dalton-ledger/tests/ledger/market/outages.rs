@@ -1,10 +1,12 @@
-//! The outage rule and the opening timeout.
+//! The status of a close, the outage rule and the opening timeout.
 
 use dalton_ledger::*;
 use dalton_types::*;
 
 use super::harness::*;
 use super::opening::check_replay;
+use crate::authority::freeze_account;
+use crate::fixture::*;
 
 /// Creates a lending auction with one bid, and skips its cutoff close.
 fn miss_cutoff_close(harness: &mut Harness, outage_rule: OutageRule) -> AuctionId {
@@ -253,5 +255,81 @@ fn degraded_close_extends_only_if_the_terms_opt_in() {
         }
         harness.settle_auction(id);
         assert_eq!(harness.get_auction(id).summary.close_status, statuses.last().copied());
+    }
+}
+
+const BIDDER: usize = 1;
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Freeze,
+    /// A copy of the one bid, in a batch of this validator.
+    Bid(u16),
+}
+
+/// Commits `steps` in one block, `lead_ms` before the cutoff, and returns the closed auction's summary.
+fn close_after_steps(
+    rules_version: RulesVersion,
+    is_sealed: bool,
+    lead_ms: u64,
+    steps: &[Step],
+) -> AuctionSummary {
+    let mut harness = Harness::with_controls();
+    harness.fixture.rules_version = rules_version;
+    let terms = harness.create_terms();
+    let cutoff_ms = terms.clearing.cutoff_ms;
+    let id = if is_sealed {
+        harness.create_auction(terms)
+    } else {
+        let announcement = Operation::AnnounceAuction { open_ms: Timestamp(0), cutoff_ms };
+        harness.queue_operation(AUCTIONEER, announcement);
+        harness.commit_at(harness.fixture.get_time_after(1))[0].id.into()
+    };
+    let content = BidContent { amount_cents: 1000, rate_ppm: Some(50) };
+    let bid = harness.seal_bid(id, BIDDER, (0, 0), content);
+    let fixture = &mut harness.fixture;
+    let bid = fixture.create_transaction(get_key(BIDDER), cutoff_ms, bid);
+    let freeze = fixture.create_transaction(get_key(0), cutoff_ms, freeze_account(BIDDER));
+    let mut block = fixture.create_child(cutoff_ms.subtract_ms(lead_ms), &[]);
+    let batch_id = block.batches[0].id;
+    let create_batch = |step: &Step| {
+        let (owner, transaction) = match *step {
+            Step::Freeze => (0, freeze.clone()),
+            Step::Bid(owner) => (owner, bid.clone()),
+        };
+        let id = BatchId { owner: ValidatorIndex(owner), ..batch_id };
+        CheckedBatch { id, transactions: Some([transaction].into()) }
+    };
+    block.batches = steps.iter().map(create_batch).collect();
+    block.with_close_status(CloseStatus::Complete).commit_to(&mut fixture.ledger);
+    for time_ms in [cutoff_ms.subtract_ms(CUTOFF_GUARD_MS), cutoff_ms] {
+        if time_ms > fixture.ledger.get_time_ms() {
+            let block = fixture.create_child(time_ms, &[]);
+            block.with_close_status(CloseStatus::Complete).commit_to(&mut fixture.ledger);
+        }
+    }
+    fixture.ledger.get_auction_at(&id, fixture.ledger.get_height()).unwrap().unwrap()
+}
+
+#[test]
+fn a_bid_that_is_dropped_for_its_authority_makes_its_owners_unconfirmed() {
+    let owners = Some([2, 3].map(ValidatorIndex).into_iter().collect());
+    let dropped = [Step::Freeze, Step::Bid(2), Step::Bid(3)];
+    let counted = [Step::Bid(2), Step::Freeze, Step::Bid(3)];
+    for (rules_version, steps, expected) in [
+        (RulesVersion::V5, dropped, (0, Some(CloseStatus::Partial), owners)),
+        (RulesVersion::V5, counted, (1, Some(CloseStatus::Complete), None)),
+        (RulesVersion::V4, dropped, (0, Some(CloseStatus::Complete), None)),
+    ] {
+        for is_sealed in [false, true] {
+            for lead_ms in [1000, CUTOFF_GUARD_MS] {
+                let summary = close_after_steps(rules_version, is_sealed, lead_ms, &steps);
+                assert_eq!(
+                    (summary.bid_count, summary.close_status, summary.unconfirmed_validators),
+                    expected,
+                    "{rules_version:?}, steps={steps:?}, is_sealed={is_sealed}, lead_ms={lead_ms}"
+                );
+            }
+        }
     }
 }
