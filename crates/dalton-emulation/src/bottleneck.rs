@@ -4,13 +4,21 @@ use std::time::Duration;
 
 use crate::PACKET_HEADER_BYTES;
 
-/// The size of every queue, as the time in which it drains. Routers hold about one round trip.
+/// The default size of a queue, as the time in which it drains. Routers hold about one round trip.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Bottleneck {
     /// When the last queued packet has been transmitted.
     pub busy_until: Duration,
+    /// A packet that would wait longer is dropped.
+    pub max_queue_delay: Duration,
+}
+
+impl Default for Bottleneck {
+    fn default() -> Self {
+        Self { busy_until: Duration::ZERO, max_queue_delay: MAX_QUEUE_DELAY }
+    }
 }
 
 impl Bottleneck {
@@ -23,7 +31,7 @@ impl Bottleneck {
         bandwidth_mbit_per_s: Option<f64>,
     ) -> Option<Duration> {
         let Some(rate) = bandwidth_mbit_per_s else { return Some(now) };
-        if self.busy_until > now + MAX_QUEUE_DELAY {
+        if self.busy_until > now + self.max_queue_delay {
             return None;
         }
         let transmission_ns = (size_bytes + PACKET_HEADER_BYTES) as f64 * 8e3 / rate;

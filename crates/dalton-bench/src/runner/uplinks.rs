@@ -47,7 +47,8 @@ impl RegionUplinks {
         let (offset, mut bytes) = ((region * size_of::<u64>()) as u64, [0; size_of::<u64>()]);
         let is_locked = (0..MAX_LOCK_ATTEMPT_COUNT).any(|_| self.file.try_lock().is_ok());
         self.file.read_exact_at(&mut bytes, offset)?;
-        let mut queue = Bottleneck { busy_until: Duration::from_nanos(u64::from_le_bytes(bytes)) };
+        let busy_until = Duration::from_nanos(u64::from_le_bytes(bytes));
+        let mut queue = Bottleneck { busy_until, ..Bottleneck::default() };
         let result = update(&mut queue);
         self.file.write_all_at(&(queue.busy_until.as_nanos() as u64).to_le_bytes(), offset)?;
         if is_locked {

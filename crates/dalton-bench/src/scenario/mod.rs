@@ -157,6 +157,8 @@ pub struct ValidatorsConfig {
     pub max_execution_ms: f64,
     /// The limit of each direction, which all of a validator's peer links share.
     pub bandwidth_mbit_per_s: Option<f64>,
+    /// In the simulator, a sent packet that would wait longer for `bandwidth_mbit_per_s` is dropped.
+    pub egress_queue_ms: f64,
     /// Confines the validators of a machine to this many of its CPUs, which they share.
     pub cpu_count: Option<usize>,
     /// This many views from the first have a Byzantine leader.
@@ -183,6 +185,7 @@ impl Default for ValidatorsConfig {
             fsync_latency_ms: 0.0,
             max_execution_ms: 0.0,
             bandwidth_mbit_per_s: None,
+            egress_queue_ms: dalton_emulation::MAX_QUEUE_DELAY.as_millis() as f64,
             cpu_count: None,
             byzantine_leader_count: 0,
             first_leader: Selector::All,

@@ -84,6 +84,7 @@ impl Scenario {
         check_range("validators.max_execution_ms", validators.max_execution_ms, 0.0, MAX_DELAY_MS)?;
         check_range("validators.cpu_count", validators.cpu_count.unwrap_or(1) as f64, 1.0, 1024.0)?;
         check_bandwidth("validators.bandwidth_mbit_per_s", validators.bandwidth_mbit_per_s)?;
+        check_range("validators.egress_queue_ms", validators.egress_queue_ms, 1.0, MAX_DELAY_MS)?;
         self.network.validate()?;
         for clock in &self.clocks {
             check_spread("clocks.offset_ms", clock.offset_ms, MAX_CLOCK_ERROR_MS)?;

@@ -38,10 +38,12 @@ fn convert_to_reference(time: Duration) -> ReferenceTime {
 impl NetworkInterface {
     pub fn new(index: ValidatorIndex, world: &World) -> Self {
         let seed = create_rng(world.plan.scenario.seed, &format!("links {index}")).random();
+        let queue_us = world.plan.scenario.validators.egress_queue_ms * 1e3;
+        let max_queue_delay = Duration::from_micros(queue_us as u64);
         let mut interface = Self {
             index,
             links: Links::from_seed(seed),
-            egress: Bottleneck::default(),
+            egress: Bottleneck { max_queue_delay, ..Bottleneck::default() },
             ingress: Bottleneck::default(),
             counts: TrafficCounts::default(),
         };
