@@ -4,6 +4,7 @@
 //! are scarce, and then between the connections of one address, which are not. One client may use
 //! what is idle, and loses it first when another needs it.
 
+mod bid_waits;
 mod budget;
 mod fair_queue;
 mod listener;
@@ -14,6 +15,7 @@ mod socket;
 mod task;
 mod usage;
 
+pub use bid_waits::{BidWait, BidWaits};
 pub use budget::{Reservation, SharedBudget};
 pub use fair_queue::{FairQueue, QueueItem};
 pub use listener::{ConnectionPermit, EXTRA_DESCRIPTOR_COUNT, Listener};

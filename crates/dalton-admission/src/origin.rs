@@ -16,8 +16,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::Thread;
 use crate::memory::MemoryBudget;
+use crate::{BidWaits, Thread};
 
 const FREE_DEBT: Duration = Duration::from_secs(2);
 const MAX_DEBT: Duration = Duration::from_secs(6);
@@ -127,6 +127,7 @@ struct Sources {
 /// The addresses that have a connection or a debt, on any of a node's ports.
 #[derive(Clone, Default)]
 pub struct Origins {
+    pub bid_waits: BidWaits,
     sources: Arc<Mutex<Sources>>,
     memory_budget: Arc<Mutex<MemoryBudget>>,
 }

@@ -87,6 +87,8 @@ struct Gateway {
     requests: mpsc::Sender<(GatewayRequest, Origin)>,
     origin: Origin,
     login: Option<Login>,
+    /// Set in the copy for a request whose body has a bid.
+    bid_wait: Option<Arc<dalton_admission::BidWait>>,
     memory: Arc<MemoryBudget>,
     worker: Handle,
 }

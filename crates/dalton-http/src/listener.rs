@@ -68,11 +68,17 @@ impl GatewayServer {
                 requests: self.requests.clone(),
                 origin: permit.origin.clone(),
                 login: None,
+                bid_wait: None,
                 memory: Arc::new(MemoryBudget::new(block_slots.clone(), permit.origin.clone())),
                 worker: worker.clone(),
             });
             let router = if permit.is_refused { &refusing_router } else { &router }.clone();
+            let is_refused = permit.is_refused;
             tokio::spawn(permit.run_connection(Thread::Http, async move {
+                if is_refused {
+                    // It may carry a bid. The receiver is gone only while the host stops.
+                    let _ = gateway.send_request(crate::GatewayRequest::BidRefused).await;
+                }
                 if let Err(error) = gateway.serve_connection(stream, router).await {
                     tracing::debug!(%error, "an HTTP connection failed");
                 }

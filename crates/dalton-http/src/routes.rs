@@ -92,6 +92,7 @@ impl Routes {
             let RequestBody { bytes, _reservation, has_bid } =
                 gateway.read_body(body, MAX_BODY_BYTES).await?;
             let _request = gateway.origin.start_request();
+            let gateway = if has_bid { gateway.start_bid_wait() } else { gateway };
             if query.is_some() {
                 let message = "a POST has no query parameters; its options are fields of the body";
                 return Err(ErrorCode::InvalidRequest.with_message(message));
@@ -211,6 +212,12 @@ impl Gateway {
             _ => Resource::LargeSubmissionBytes,
         };
         self.admit_body(resource, body_bytes).await
+    }
+
+    /// Returns a copy for one request, whose bids count as waiting until the host has answered all.
+    fn start_bid_wait(&self) -> Arc<Self> {
+        let wait = self.config.origins.bid_waits.start_wait(Instant::now().into_std());
+        Arc::new(Self { bid_wait: Some(Arc::new(wait)), ..self.clone() })
     }
 
     /// Returns `admission`, after telling the host if it refuses a bid.

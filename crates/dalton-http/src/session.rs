@@ -71,7 +71,7 @@ impl Gateway {
         Ok(reply)
     }
 
-    async fn send_request(&self, request: GatewayRequest) -> Result<(), ProtocolError> {
+    pub(crate) async fn send_request(&self, request: GatewayRequest) -> Result<(), ProtocolError> {
         self.requests.send((request, self.origin.clone())).await.map_err(|_| ProtocolError::Closed)
     }
 
@@ -190,6 +190,7 @@ mod tests {
                     config: config.clone(),
                     requests: requests.clone(),
                     login: None,
+                    bid_wait: None,
                     memory: MemoryBudget::new(slots.clone(), origin.clone()).into(),
                     origin,
                     worker: tokio::runtime::Handle::current(),

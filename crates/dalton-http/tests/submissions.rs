@@ -157,3 +157,32 @@ async fn a_submission_beyond_the_queue_of_its_address_is_refused() {
     let response = responses.join_next().await.unwrap().unwrap();
     assert!(response.contains("overloaded") && response.contains("queue"), "{response}");
 }
+
+#[tokio::test]
+async fn only_a_body_with_a_bid_counts_as_waiting_while_the_host_has_not_read_it() {
+    let chain = TestChain::new(&[1], 2);
+    let bid =
+        Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 0, version: 0, payload: vec![0] };
+    let (transfer, bid) =
+        (chain.sign_transfer(1, Timestamp(1)), chain.sign_operation(0, Timestamp(1), bid));
+    for (transaction, body_bytes, expected) in
+        [(&transfer, 1000, false), (&bid, 1000, true), (&bid, 2 << 20, true)]
+    {
+        let origins = Origins::default();
+        let (address, mut requests) = start_gateway(&chain, &origins);
+        let transaction = hex::encode(dalton_types::encode(transaction));
+        let json = serde_json::json!({ "transaction": transaction, "wait_ms": 60_000 });
+        let mut body = json.to_string().into_bytes();
+        body.resize(body_bytes, b' ');
+        let _stream = post_submission(address, 1, &body).await;
+        let session = requests.recv().await.unwrap();
+        assert_eq!(origins.bid_waits.find_first_start().is_some(), expected);
+        drop(session);
+        let wait_for_end = async {
+            while origins.bid_waits.find_first_start().is_some() {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_end).await.unwrap();
+    }
+}

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dalton_admission::BidWaits;
 use dalton_network::InboundPermit;
 use dalton_types::{
     AuctionId, LinkStatus, Refusal, TransactionId, ValidatorIndex, ValidatorStatus,
@@ -73,6 +74,7 @@ struct State {
     refused_bids: BTreeMap<Option<AuctionId>, Instant>,
     /// The bids before, in and after verification, by arrival.
     waiting_bids: BTreeSet<(Instant, TransactionId)>,
+    undecoded_bids: BidWaits,
     /// The first arrival of a bid in the last round, whose events preceded its admission.
     round_bid_received_at: Option<Instant>,
     backlogs: BTreeMap<BacklogKey, PeerBacklog>,
@@ -83,6 +85,7 @@ struct State {
 impl State {
     fn has_delayed_bid(&self) -> bool {
         self.waiting_bids.first().is_some_and(|&(received_at, _)| is_delayed(received_at))
+            || self.undecoded_bids.find_first_start().is_some_and(is_delayed)
     }
 
     fn push_event(&mut self, event: QueuedEvent) {
@@ -202,6 +205,10 @@ impl Inbox {
             *first_at = received_at.min(*first_at);
             false
         });
+    }
+
+    pub fn set_undecoded_bids(&self, waits: BidWaits) {
+        self.0.update_state(|state| state.undecoded_bids = waits);
     }
 
     /// Tracks the bids among `submissions` until a round takes them or [`Self::remove_waiting_bid`].
@@ -390,6 +397,21 @@ mod tests {
                 assert!(is_delay_reported(), "the admission follows the events of its round");
             }
             assert!(!is_delay_reported());
+        }
+    }
+
+    #[test]
+    fn a_round_reports_a_delayed_bid_that_is_not_decoded_yet() {
+        let (threads, waits) = (ThreadGroup::default(), BidWaits::default());
+        let inbox = Inbox::new(&threads);
+        inbox.set_undecoded_bids(waits.clone());
+        let wait = waits.start_wait(Instant::now() - 2 * MAX_BID_DELAY);
+        for expected in [true, false] {
+            let mut round = Queues::default();
+            inbox.push_event(Event::Timer, None);
+            assert!(inbox.take_round(&mut round, Instant::now()));
+            assert_eq!(matches!(round.events[0].0, Event::BidDelayed), expected);
+            wait.end_wait();
         }
     }
 

@@ -202,6 +202,7 @@ impl Progress {
 
     async fn read_responses(
         &mut self,
+        gateway: &Gateway,
         reader: &mut SessionReader,
         wait: Duration,
     ) -> Result<(), ApiError> {
@@ -212,6 +213,9 @@ impl Progress {
                 biased;
                 response = reader.read_response() => {
                     self.handle_response(response?).ok_or_else(describe_unexpected_response)?;
+                    if let (0, Some(bid_wait)) = (self.unanswered_count, &gateway.bid_wait) {
+                        bid_wait.end_wait();
+                    }
                 }
                 () = &mut wait_timer, if is_waiting => is_waiting = false,
             }
@@ -237,7 +241,10 @@ pub async fn submit_transactions(
     let wait = Duration::from_millis(wait_ms.into());
     // The node stops reading requests while its responses are unread.
     let exchange = async {
-        tokio::try_join!(writer.write_frames(&frames), progress.read_responses(&mut reader, wait))
+        tokio::try_join!(
+            writer.write_frames(&frames),
+            progress.read_responses(&gateway, &mut reader, wait)
+        )
     };
     let timeout = wait.max(VERDICT_TIMEOUT);
     let error = match tokio::time::timeout(timeout, exchange).await {

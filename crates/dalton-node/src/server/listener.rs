@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -12,9 +13,10 @@ use dalton_client_protocol::{
 };
 use dalton_http::{CountedReply, GatewayRequest, GatewayRequests};
 use dalton_types::{AuctionId, PublicKey};
+use futures_util::future::poll_immediate;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, unconstrained};
 use tokio::time::{sleep, timeout};
 
 use super::Server;
@@ -133,6 +135,9 @@ pub trait Service: Sized + 'static {
             let refusal = permit
                 .is_refused
                 .then(|| format!("the limit of {max_connections} connections is reached"));
+            if permit.is_refused {
+                self.report_refused_bid();
+            }
             if let Some(reason) = &refusal
                 && let Some(connection_count) = throttle.record_occurrence()
             {
@@ -304,10 +309,21 @@ pub trait Service: Sized + 'static {
         };
         handshake?;
         let (mut turn_request_count, mut buffer_memory) = (0, connection.origin.reserve_memory(0));
+        let mut bid_wait = None;
         loop {
             connection.wait_for_output_space().await;
-            let first_request =
-                frames.read_counted_frame(|size_bytes| buffer_memory.set_size(size_bytes)).await?;
+            let first_request = {
+                let mut read = pin!(
+                    frames.read_counted_frame(|size_bytes| buffer_memory.set_size(size_bytes))
+                );
+                match unconstrained(poll_immediate(&mut read)).await {
+                    Some(result) => result?,
+                    None => {
+                        bid_wait = None;
+                        read.await?
+                    }
+                }
+            };
             socket_input.iter().for_each(UnparsedInput::release_memory);
             connection.origin.wait_until_resumed().await;
             if !matches!(first_request, Request::Submit { .. } | Request::SubmitAcknowledged { .. })
@@ -318,9 +334,9 @@ pub trait Service: Sized + 'static {
             let requests = std::iter::once(Ok(first_request)).chain(buffered);
             let requests =
                 requests.map(|request| self.admit_request(connection, channel, request?));
-            let request_count =
-                self.handle_requests(connection, requests.take(MAX_REQUESTS_PER_TURN))?;
-            turn_request_count += request_count.max(MIN_REQUESTS_PER_READ);
+            let result = self.handle_requests(connection, requests.take(MAX_REQUESTS_PER_TURN));
+            bid_wait = bid_wait.or(connection.bid_wait.take());
+            turn_request_count += result?.max(MIN_REQUESTS_PER_READ);
             if turn_request_count >= MAX_REQUESTS_PER_TURN {
                 turn_request_count = 0;
                 connection.origin.yield_thread(Resource::ClientThread).await;

@@ -79,6 +79,7 @@ pub fn start_server(
     admission_results: mpsc::UnboundedReceiver<(SubmissionContext, AdmissionResult)>,
 ) -> Result<(), NodeError> {
     let stop_signal = threads.stop_signal.clone();
+    backend.inbox.set_undecoded_bids(backend.origins.bid_waits.clone());
     threads.spawn_thread("clients", ThreadPriority::Normal, move || {
         let server = Rc::new(Server {
             blocks: Blocks::new(
