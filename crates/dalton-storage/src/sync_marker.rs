@@ -6,6 +6,7 @@
 //! power loss.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use crate::directory::Directory;
@@ -25,14 +26,19 @@ pub struct SyncMarker {
 impl SyncMarker {
     pub fn open(directory: &Directory, subdirectory: &str) -> Result<Self> {
         let salt = directory.salt.derive_for_directory(subdirectory);
-        Self::open_in(&directory.get_path(subdirectory), salt)
-    }
-
-    pub fn open_in(log_directory: &Path, salt: Salt) -> Result<Self> {
-        let path = log_directory.join(MARKER_FILE);
+        let path = directory.get_path(subdirectory).join(MARKER_FILE);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.add_context("open", &path)?;
         Ok(Self { file, path, salt })
+    }
+
+    /// Acts as [`Self::read_position`], and creates no file.
+    pub fn read_in(log_directory: &Path, salt: Salt) -> Result<Position> {
+        let path = log_directory.join(MARKER_FILE);
+        match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Position::default()),
+            file => Self { file: file.add_context("open", &path)?, path, salt }.read_position(),
+        }
     }
 
     /// Returns the start of the log if the marker is new or invalid, because its write can be torn.

@@ -141,7 +141,7 @@ impl WalState {
         let get_file = |segment: u64| &files[(segment % 2) as usize];
 
         let (root, salt) = (directory.get_path(subdirectory), get_salt(directory));
-        let mut synced_position = SyncMarker::open_in(&root, salt)?.read_position()?;
+        let mut synced_position = SyncMarker::read_in(&root, salt)?;
         let mut state = Self::default();
         for file in &files {
             synced_position = synced_position.max(file.find_synced_position(0)?);

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use dalton_storage::{Storage, StorageError};
+use dalton_storage::{ReadOnlyStorage, Storage, StorageError};
 use dalton_types::ValidatorIndex;
 use dalton_types::testing::TestChain;
 
@@ -24,6 +24,16 @@ fn create_refuses_a_used_directory_and_changes_nothing() {
     let image = fixture.capture_image();
     assert!(matches!(Storage::create(&fixture.config), Err(StorageError::NotEmpty(_))));
     assert!(fixture.capture_image() == image);
+}
+
+#[test]
+fn a_read_only_check_creates_no_sync_marker() {
+    let fixture = Fixture::new();
+    drop(fixture.open_session());
+    let marker_path = fixture.config.directory.join("wal/synced");
+    fs::remove_file(&marker_path).unwrap();
+    ReadOnlyStorage::open(&fixture.config).unwrap().check_write_ahead_log().unwrap();
+    assert!(!marker_path.exists());
 }
 
 #[test]
