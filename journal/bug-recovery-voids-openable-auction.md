@@ -11,3 +11,5 @@
 **Test.** `a_share_that_the_ledger_reveals_is_not_lost` in `cluster/chain_recovery.rs`.
 
 **Cost.** None. Validators that approve one proposal must run the same release, as before.
+
+**A related fault,** which a tester found by reading. The recovery block records each lost disk as a rejoin, and ignored a refusal by the rejoin backoff. Those shares then counted as available when a validator was removed. From rules version 5 a recovery ends the backoff first. Test: `shares_that_a_recovery_reports_lost_count_as_lost_also_during_a_rejoin_backoff`.

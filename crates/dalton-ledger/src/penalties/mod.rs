@@ -210,6 +210,9 @@ impl Penalties {
         if input.rules_version >= RulesVersion::V4 {
             self.update_accusations(&context.validators, parent_time_ms, block);
         }
+        if let Some(recovery) = input.recovery.filter(|_| input.rules_version >= RulesVersion::V5) {
+            self.end_rejoin_backoffs(recovery);
+        }
         self.record_future_votes(input.time_votes, block);
         for batch in input.batches.iter().filter(|batch| batch.transactions.is_none()) {
             let record = self.records.get(batch.id.owner.to_usize());

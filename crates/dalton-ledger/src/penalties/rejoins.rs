@@ -2,7 +2,7 @@
 //! repeat it at will.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{MAX_FLUSH_LEAD_MS, Timestamp, ValidatorIndex, ValidatorSet};
+use dalton_types::{ChainRecovery, MAX_FLUSH_LEAD_MS, Timestamp, ValidatorIndex, ValidatorSet};
 
 use super::Penalties;
 
@@ -36,6 +36,16 @@ impl Penalties {
             self.edit_record(validator).is_unstarted = false;
         }
         is_deferred
+    }
+
+    /// A recovery records each lost disk as a rejoin, which must not be refused: the disk's shares
+    /// would count as available.
+    pub(super) fn end_rejoin_backoffs(&mut self, recovery: &ChainRecovery) {
+        for reporter in recovery.reporters.iter().filter(|reporter| !reporter.has_log) {
+            if reporter.validator.to_usize() < self.records.len() {
+                self.edit_record(reporter.validator).rejoin_limit.backoff_ms = 0;
+            }
+        }
     }
 
     /// Returns whether `validator`, which must be in the set, may rejoin, and records it if so.

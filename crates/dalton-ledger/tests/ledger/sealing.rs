@@ -7,7 +7,7 @@ use dalton_types::testing::create_auction_terms;
 use dalton_types::*;
 
 use crate::epochs::{create_addition, create_removal, create_restake};
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, TestBlock};
 
 fn create_confirmation(round: u64, key: u8) -> KeyGenerationStep {
     Confirmation { round: RoundNumber(round), key: SealingKey([key; 48]), sharing: Vec::new() }
@@ -153,6 +153,30 @@ fn the_shares_of_a_rejoined_validator_count_as_lost_until_the_reshare() {
     assert_eq!(fixture.commit_update(&[create_removal(4, 1)]), SealingSharesInUse);
     fixture.confirm_pending_rounds();
     assert_eq!(fixture.commit_update(&[create_removal(4, 1)]), Applied);
+}
+
+#[test]
+fn shares_that_a_recovery_reports_lost_count_as_lost_also_during_a_rejoin_backoff() {
+    for (rules_version, expected) in
+        [(RulesVersion::V4, Applied), (RulesVersion::V5, SealingSharesInUse)]
+    {
+        let mut fixture = create_fixture_with_auction(rules_version, 7);
+        assert!(fixture.commit_rejoin(1, 5));
+        fixture.confirm_pending_rounds();
+        let time_ms = fixture.get_time_after(1);
+        let reporter =
+            RecoveryReporter { validator: ValidatorIndex(5), nonce: Nonce::ZERO, has_log: false };
+        let recovery = Some(ChainRecovery {
+            time_ms,
+            reporters: vec![reporter],
+            discarded_height: None,
+            lost_sealing_keys: Vec::new(),
+        });
+        let block =
+            TestBlock { recovery, batches: Vec::new(), ..fixture.create_child(time_ms, &[]) };
+        block.commit_to(&mut fixture.ledger);
+        assert_eq!(fixture.commit_update(&[create_removal(4, 1)]), expected);
+    }
 }
 
 #[test]
