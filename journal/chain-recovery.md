@@ -46,5 +46,5 @@ which no header certifies before height 256. A running chain hides that for 128 
 
 ## Remaining limits
 
-- Split approvals are final. A second round would need the first round's approvers to prove that it has no quorum, which is a view change between people.
+- Split approvals were final until 0.6.0: see [the rounds](bug-split-approvals.md).
 - The record beside the key does not follow a key that is restored from an older backup onto an empty disk. That validator counts toward `f`.

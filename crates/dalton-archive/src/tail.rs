@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use dalton_types::{BlockHeader, BlockRecord, CommittedBlock, Digest, Height, View};
+use dalton_types::{BlockHeader, BlockRecord, CommittedBlock, Digest, Height};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
@@ -53,7 +53,7 @@ pub struct Tail {
 /// Returns whether validators have certified `record` offline, as part of a chain recovery. Such a
 /// block prevails over any other certified block of its height.
 pub fn is_approved_by_recovery(record: &BlockRecord) -> bool {
-    record.proof.votes.target.view == View::RECOVERY
+    record.proof.votes.target.view.is_recovery()
 }
 
 impl Archive {

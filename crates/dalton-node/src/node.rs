@@ -16,7 +16,7 @@ use dalton_validator::{Event, HANDOVER_TIMEOUT, Identity, StateMachine, Validato
 use crate::account_limits::AccountLimits;
 use crate::admission::{Admission, Allowance, FlushDeadline};
 use crate::catch_up::CatchUpServer;
-use crate::chain_recovery::restrict_voting;
+use crate::chain_recovery::{RecoveryError, complete_recovery, restrict_voting};
 use crate::clock::CloseTimer;
 use crate::descriptors::ConnectionLimits;
 use crate::driver::Driver;
@@ -103,9 +103,14 @@ pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
 }
 
 impl Node {
-    /// Recovers the data directory, then starts the node's threads.
+    /// Recovers the data directory, then starts the node's threads. After `chain recover install` it
+    /// first blocks until a quorum has installed that recovery too.
     pub fn start(config: &NodeConfig, options: NodeOptions) -> Result<Self, NodeError> {
         memory::configure_allocator(config.limits.reserved_memory_mib);
+        complete_recovery(config, options.peer_socket.as_ref()).map_err(|error| match error {
+            RecoveryError::Node(error) => *error,
+            error => NodeError::Halted { reason: error.to_string() },
+        })?;
         let credentials = Credentials::load_with_peers(config, options.peer_socket.as_ref())?;
         let Credentials { genesis, private_key, identity, membership, tls } = &credentials;
         let context = &identity.context;

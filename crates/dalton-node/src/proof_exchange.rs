@@ -101,6 +101,18 @@ impl ProofExchange<'_> {
         context: Arc<ChainContext>,
         addresses: Vec<String>,
     ) -> Result<(Network, impl Iterator<Item = NetworkEvent> + use<>), NodeError> {
+        let (network, receiver) = self.connect_peers(context, addresses)?;
+        let deadline = Instant::now() + EXCHANGE_TIMEOUT;
+        let receive_event =
+            move || receiver.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok();
+        Ok((network, std::iter::from_fn(receive_event)))
+    }
+
+    pub fn connect_peers(
+        &self,
+        context: Arc<ChainContext>,
+        addresses: Vec<String>,
+    ) -> Result<(Network, mpsc::Receiver<NetworkEvent>), NodeError> {
         let socket = match self.peer_socket {
             Some(socket) => socket.try_clone(),
             None => bind_udp_socket(self.config.peer_listen_address),
@@ -109,10 +121,7 @@ impl ProofExchange<'_> {
         let (sender, receiver) = mpsc::channel();
         let config = NetworkConfig::new(context, self.private_key.clone(), addresses);
         let network = Network::start(config, socket, move |event| drop(sender.send(event)))?;
-        let deadline = Instant::now() + EXCHANGE_TIMEOUT;
-        let receive_event =
-            move || receiver.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok();
-        Ok((network, std::iter::from_fn(receive_event)))
+        Ok((network, receiver))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use dalton_types::{
-    Batch, BlockRecord, CertifiedHeader, ConfigurationProof, Digest, Height, get_encoded_size,
+    Batch, BlockRecord, CertifiedHeader, ConfigurationProof, Digest, Height, Vote, get_encoded_size,
 };
 
 /// An answer to [`SyncRequest::History`] ends with the block that reaches this many bytes.
@@ -59,6 +59,8 @@ pub enum SyncMessage {
     },
     /// From the parent of a recovery block down.
     Ancestry(Vec<CertifiedHeader>),
+    /// The commit votes of a validator that has installed a recovery. A running validator ignores them.
+    RecoveryVotes(Vec<Vote>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

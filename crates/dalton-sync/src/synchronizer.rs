@@ -76,6 +76,7 @@ impl Synchronizer {
                 self.configurations.handle_proofs(now, sender, &proofs, host)
             }
             SyncMessage::Ancestry(ancestry) => self.ancestry.handle_ancestry(&ancestry, host),
+            SyncMessage::RecoveryVotes(_) => {}
             SyncMessage::Offer(offer) => {
                 let offer =
                     offer.filter(|_| !self.ancestry.is_ledger_unproven(&self.progress, host));

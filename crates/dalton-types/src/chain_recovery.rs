@@ -2,7 +2,7 @@
 //!
 //! A recovery block has no time votes and no transactions. It ends its epoch and its configuration, so
 //! every later certificate carries its proof. That proof is a quorum of commit votes in
-//! [`View::RECOVERY`], which validators sign offline.
+//! a [view of its own](View::is_recovery), which validators sign offline.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::{Height, Nonce, SNAPSHOT_DISTANCE_BLOCKS, SealingKey, Timestamp, ValidatorIndex, View};
 
 impl View {
-    /// The view of a recovery's approvals. A running validator never enters it.
+    /// The view of a recovery's first round. A running validator never enters it.
     pub const RECOVERY: Self = Self(u64::MAX);
 
     /// Each further round of approvals has the next lower view.

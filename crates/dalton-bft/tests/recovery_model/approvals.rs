@@ -1,5 +1,6 @@
 //! Which recovery takes effect. Validators export, approve either of two proposals, install, vote,
-//! and lose their data directories in any order.
+//! and lose their data directories in any order. It has one round, and treats an approval and its
+//! commit vote as one step. [`crate::rounds`] separates them.
 
 use stateright::{Model, Property};
 

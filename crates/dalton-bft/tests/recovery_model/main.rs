@@ -3,6 +3,7 @@
 
 mod approvals;
 mod retention;
+mod rounds;
 
 use stateright::{Checker, HasDiscoveries, Model};
 

@@ -54,10 +54,26 @@ pub enum RecoveryError {
     #[error("the proposal's headers are not a chain that ends in its recovery block")]
     MalformedProposal,
     #[error(
-        "this key has approved recovery {hash} at height {height}, and each key approves only one"
+        "this key has approved recovery {hash} at height {height} in round {round}, and each key \
+         approves only one per round; if the approvals are split, agree on one proposal, and have all \
+         approve it with a later --round"
     )]
-    AlreadyApproved { hash: Digest, height: Height },
-    #[error("the approval of validator {0} is for another recovery")]
+    AlreadyApproved { hash: Digest, height: Height, round: u32 },
+    #[error(
+        "this key has installed recovery {hash} of round {round}, which may be committed. It approves \
+         another only after `dalton chain recover install` with that one's approvals of a later round"
+    )]
+    Locked { hash: Digest, round: u32 },
+    #[error(
+        "the approvals are of round {round}, but this key has signed another vote in round {current}; \
+         have all approve the last proposal that had a quorum with a later --round, and install that"
+    )]
+    OutdatedRound { round: u32, current: u32 },
+    #[error("--round {round} is more than {step} after this key's last round, {last_round}", step = super::records::MAX_ROUND_STEP)]
+    DistantRound { round: u32, last_round: u32 },
+    #[error(
+        "the approval of validator {0} is for another recovery, or another round than the first file"
+    )]
     InvalidApproval(ValidatorIndex),
     #[error("the approvals do not certify block {height}: {cause}")]
     Unapproved { height: Height, cause: CertificateError },

@@ -29,9 +29,12 @@ pub trait RecoveryFile: BorshSerialize + BorshDeserialize {
 
     /// Only its owner can read the file, because blocks hold private transactions.
     fn save_file(&self, path: &Path) -> Result<()> {
+        Ok(files::save_private_file(Self::KIND, path, &self.encode_file())?)
+    }
+
+    fn encode_file(&self) -> Vec<u8> {
         let content = encode(self);
-        let bytes = [&get_magic(Self::KIND)[..], &content, &Digest::hash_bulk(&content).0].concat();
-        Ok(files::save_private_file(Self::KIND, path, &bytes)?)
+        [&get_magic(Self::KIND)[..], &content, &Digest::hash_bulk(&content).0].concat()
     }
 
     fn load_file(path: &Path) -> Result<Self> {
@@ -80,7 +83,7 @@ impl Signable for Report {
 }
 
 /// The input of a recovery. Nothing in it is trusted before it is verified.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryEvidence {
     pub reports: Vec<(Report, Signature)>,
     pub(super) configurations: Vec<ConfigurationProof>,
@@ -205,7 +208,7 @@ impl RecoveryProposal {
     }
 }
 
-/// One validator's commit vote for each header of a proposal.
+/// One validator's vote for each header of a proposal.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct RecoveryApproval {
     pub votes: Vec<Vote>,

@@ -1,7 +1,6 @@
 //! The data directory and the key of a stopped validator.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::sync::mpsc;
 
 use dalton_ledger::Ledger;
@@ -13,8 +12,8 @@ use dalton_types::{
 use dalton_validator::Identity;
 
 use super::files::{Report, TAIL_BLOCK_COUNT, get_certified_header};
-use super::records::{ApprovalRecord, ExportRecord};
-use super::{RecoveryError, RecoveryEvidence, Result};
+use super::records::ExportRecord;
+use super::{RecoveryEvidence, Result};
 use crate::membership::Membership;
 use crate::node::{Credentials, open_storage};
 use crate::sealing::load_secrets;
@@ -85,11 +84,10 @@ impl LocalValidator {
             nonce: Nonce(rand::random()),
             epoch,
             voting_state: state.clone(),
-            approval: None,
         }))
     }
 
-    fn end_voting(&mut self, record: &ExportRecord) -> Result<()> {
+    pub fn end_voting(&mut self, record: &ExportRecord) -> Result<()> {
         self.storage.write_recovery_record(&encode(record))?;
         self.persist_voting_state(VotingState::create_for_rejoin(), Vec::new())
     }
@@ -108,29 +106,6 @@ impl LocalValidator {
             StorageEvent::Persisted { .. } => Ok(()),
             StorageEvent::Failed(error) => Err(error.into()),
         }
-    }
-
-    /// `paths` are those of the records beside the keys that will sign.
-    pub fn record_approval(&mut self, header: &BlockHeader, paths: &[PathBuf]) -> Result<()> {
-        let approval =
-            ApprovalRecord { epoch: header.epoch, height: header.height, hash: header.get_hash() };
-        let record = self.load_record()?;
-        // An earlier approval is void once a committed block has ended its epoch.
-        let mut earlier = Vec::from_iter(record.approval);
-        for path in paths {
-            earlier.extend(ApprovalRecord::load(path)?);
-        }
-        if let Some(ApprovalRecord { hash, height, .. }) = earlier
-            .into_iter()
-            .find(|it| *it != approval && it.epoch >= self.ledger.get_context().epoch)
-        {
-            return Err(RecoveryError::AlreadyApproved { hash, height });
-        }
-        let record = ExportRecord { epoch: record.epoch.max(header.epoch), ..record };
-        self.end_voting(&record)?;
-        paths.iter().try_for_each(|path| approval.save(path))?;
-        let record = ExportRecord { approval: Some(approval), ..record };
-        Ok(self.storage.write_recovery_record(&encode(&record))?)
     }
 
     pub fn export_evidence(&mut self) -> Result<RecoveryEvidence> {

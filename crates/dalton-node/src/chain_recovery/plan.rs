@@ -10,7 +10,7 @@ use dalton_types::{
     ChainRecovery, Phase, SealingKey, SealingState, SharedKey, ValidatorIndex, VoidReason,
 };
 
-use super::execution::{get_block_id, get_parent_id};
+use super::execution::{PreparedBlock, get_block_id, get_parent_id};
 use super::files::Report;
 use super::local::LocalValidator;
 use super::{RecoveryError, RecoveryEvidence, Result};
@@ -26,6 +26,17 @@ pub struct RecoveryPlan {
 }
 
 impl RecoveryPlan {
+    fn new(mut headers: Vec<BlockHeader>, recovery: ChainRecovery, last: &PreparedBlock) -> Self {
+        let auctions =
+            last.block.record.get_events().iter().filter_map(|event| event.get_auction());
+        let voided = auctions.filter(|auction| {
+            matches!(auction.phase, AuctionPhase::Voided { reason: VoidReason::SharesLost, .. })
+        });
+        let voided_auctions = voided.map(|auction| auction.summary.id).collect();
+        headers.push(last.get_header().clone());
+        Self { headers, recovery, context: Arc::clone(&last.context), voided_auctions }
+    }
+
     pub fn get_recovery_header(&self) -> &BlockHeader {
         self.headers.last().expect("a plan ends with its recovery block")
     }
@@ -99,18 +110,22 @@ impl LocalValidator {
         if reported < required {
             return Err(RecoveryError::TooFewReports { reported, required });
         }
-        let auctions =
-            last.block.record.get_events().iter().filter_map(|event| event.get_auction());
-        let voided = auctions.filter(|auction| {
-            matches!(auction.phase, AuctionPhase::Voided { reason: VoidReason::SharesLost, .. })
-        });
-        let kept = chain.blocks.iter().map(|id| &blocks[id]).chain([&last]);
-        Ok(RecoveryPlan {
-            headers: kept.map(|block| block.get_header().clone()).collect(),
-            voided_auctions: voided.map(|auction| auction.summary.id).collect(),
-            recovery,
-            context: Arc::clone(&last.context),
-        })
+        let prepared_headers = chain.blocks.iter().map(|id| blocks[id].get_header().clone());
+        Ok(RecoveryPlan::new(prepared_headers.collect(), recovery, &last))
+    }
+
+    /// Executes `recovery`, whose block is `header`. The plan omits the prepared blocks.
+    pub fn plan_locked_recovery(
+        &mut self,
+        evidence: &RecoveryEvidence,
+        header: &BlockHeader,
+        recovery: ChainRecovery,
+    ) -> Result<RecoveryPlan> {
+        self.replay_evidence(evidence)?;
+        let (blocks, stored) = (self.execute_proposals(evidence)?, self.ledger.get_height());
+        let last = (self.execute_recovery(&blocks, get_parent_id(header), recovery.clone()))
+            .ok_or(RecoveryError::UnreachableBlock { height: header.height, stored })?;
+        Ok(RecoveryPlan::new(Vec::new(), recovery, &last))
     }
 
     /// Verifies `block`, and compares its headers with those that the ledger has passed.

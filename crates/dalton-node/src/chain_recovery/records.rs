@@ -7,11 +7,16 @@ use std::{fs, path};
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_client::files::FileError;
 use dalton_storage::Storage;
-use dalton_types::{ChainId, Digest, Epoch, Height, Nonce, Signer, VotingState, decode};
+use dalton_types::{BlockHeader, ChainId, Digest, Epoch, Height, Nonce, Signer, VotingState};
 use dalton_validator::Identity;
 use serde::{Deserialize, Serialize};
 
+use super::RecoveryError;
 use crate::{NodeConfig, NodeError};
+
+const RECORD_KIND: &str = "approval record";
+/// A jump to the last round would leave none after a split.
+pub const MAX_ROUND_STEP: u32 = 16;
 
 /// In the data directory, from an export until the validator votes in a later epoch.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -21,7 +26,6 @@ pub struct ExportRecord {
     pub epoch: Epoch,
     /// The log's state before the export. A validator that runs without voting overwrites it.
     pub voting_state: VotingState,
-    pub approval: Option<ApprovalRecord>,
 }
 
 impl ExportRecord {
@@ -32,7 +36,8 @@ impl ExportRecord {
             Err(error) if error.is_damage() => None,
             result => result?,
         };
-        let Some(record) = bytes.and_then(|bytes| decode::<Self>(&bytes).ok()) else {
+        // Release 0.5.0 appended a copy of the approval record.
+        let Some(record) = bytes.and_then(|bytes| Self::deserialize(&mut &bytes[..]).ok()) else {
             return Ok(None);
         };
         if !voting_state.requires_rejoin && voting_state.epoch > record.epoch {
@@ -43,44 +48,134 @@ impl ExportRecord {
     }
 }
 
-/// The last recovery block that a key has approved. A copy beside the key outlasts the data directory.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// What a key has signed for the recovery of an epoch. A copy beside the key outlasts the data directory.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ApprovalRecord {
-    pub epoch: Epoch,
-    pub height: Height,
+    /// These three are of the only recovery block that the key may approve in `round`.
+    epoch: Epoch,
+    height: Height,
+    hash: Digest,
+    /// The last round in which the key has signed. Release 0.5.0 had no rounds: its approval was a
+    /// commit vote, and so counts as a lock.
+    round: Option<u32>,
+    lock: Option<RecoveryLock>,
+}
+
+/// The latest round of which the validator has installed a quorum's approvals, and their block.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveryLock {
+    round: u32,
     pub hash: Digest,
 }
 
 impl ApprovalRecord {
-    pub fn get_path(chain_id: ChainId, key_file: &Path, signer: &dyn Signer) -> PathBuf {
+    fn new(round: u32, header: &BlockHeader, lock: Option<RecoveryLock>) -> Self {
+        let BlockHeader { epoch, height, .. } = *header;
+        Self { epoch, height, hash: header.get_hash(), round: Some(round), lock }
+    }
+
+    pub fn get_round(&self) -> u32 {
+        self.round.unwrap_or(0)
+    }
+
+    pub fn get_lock(&self) -> Option<RecoveryLock> {
+        self.round.map_or(Some(RecoveryLock { round: 0, hash: self.hash }), |_| self.lock)
+    }
+
+    pub fn add_approval(
+        earlier: Option<Self>,
+        round: u32,
+        header: &BlockHeader,
+    ) -> Result<Self, RecoveryError> {
+        let (lock, last_round) =
+            (earlier.and_then(|it| it.get_lock()), earlier.map_or(0, |it| it.get_round()));
+        if let Some(RecoveryLock { round, hash }) = lock.filter(|it| it.hash != header.get_hash()) {
+            return Err(RecoveryError::Locked { hash, round });
+        }
+        if let Some(Self { hash, height, .. }) = earlier
+            && (round < last_round || (round == last_round && hash != header.get_hash()))
+        {
+            return Err(RecoveryError::AlreadyApproved { hash, height, round: last_round });
+        }
+        if round - last_round > MAX_ROUND_STEP {
+            return Err(RecoveryError::DistantRound { round, last_round });
+        }
+        Ok(Self::new(round, header, lock))
+    }
+
+    /// A quorum must have approved `header` in `round`.
+    pub fn add_lock(earlier: Option<Self>, round: u32, header: &BlockHeader) -> Self {
+        let new_lock = RecoveryLock { round, hash: header.get_hash() };
+        let lock =
+            earlier.and_then(|it| it.get_lock()).filter(|it| it.round >= round).unwrap_or(new_lock);
+        match earlier.filter(|it| it.get_round() >= round) {
+            Some(earlier) => {
+                // The key votes again after the epoch of the recovery that it commits to.
+                let epoch = if (lock, earlier.get_round()) == (new_lock, round) {
+                    header.epoch
+                } else {
+                    earlier.epoch.max(header.epoch)
+                };
+                Self { epoch, round: Some(earlier.get_round()), lock: Some(lock), ..earlier }
+            }
+            None => Self::new(round, header, Some(lock)),
+        }
+    }
+
+    pub fn permits_commit(&self, round: u32, header: &BlockHeader) -> bool {
+        self.get_round() == round
+            && self.lock == Some(RecoveryLock { round, hash: header.get_hash() })
+    }
+
+    pub fn get_key_path(chain_id: ChainId, key_file: &Path, signer: &dyn Signer) -> PathBuf {
         let owner = Digest::hash_value(&(chain_id, signer.get_public_key()));
         key_file.with_file_name(format!("approved-recovery-{}.toml", &owner.to_string()[..16]))
     }
 
-    pub fn load(path: &Path) -> Result<Option<Self>, FileError> {
+    pub fn list_paths(config: &NodeConfig, identity: &Identity) -> [PathBuf; 2] {
+        let key_path =
+            Self::get_key_path(identity.context.chain_id, &config.key_file, &*identity.signer);
+        [key_path, config.data_directory.join("approved-recovery.toml")]
+    }
+
+    /// Returns the newest of the copies. A record is void once a committed block has ended its epoch.
+    pub fn load_latest(paths: &[PathBuf], current_epoch: Epoch) -> Result<Option<Self>, FileError> {
+        let records: Result<Vec<_>, _> = paths.iter().map(|path| Self::load(path)).collect();
+        let records = records?.into_iter().flatten().filter(|it| it.epoch >= current_epoch);
+        Ok(records.max_by_key(|it| (it.get_round(), it.get_lock().map(|lock| lock.round))))
+    }
+
+    fn load(path: &Path) -> Result<Option<Self>, FileError> {
         let record = match fs::read_to_string(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             text => text.and_then(|text| toml::from_str(&text).map(Some).map_err(io::Error::other)),
         };
-        record.map_err(|cause| describe_error(path, cause))
+        record.map_err(|cause| FileError {
+            kind: RECORD_KIND,
+            path: path.into(),
+            cause: cause.into(),
+        })
     }
 
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        let replace_file = || {
-            let directory = path::absolute(path)?.with_file_name("");
-            let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-            file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(path)?;
-            fs::File::open(directory)?.sync_all()
-        };
-        replace_file().map_err(|cause| describe_error(path, cause))
+        let text = toml::to_string(self).expect("every field has a TOML form");
+        replace_file(RECORD_KIND, path, text.as_bytes())
     }
 }
 
-fn describe_error(path: &Path, cause: io::Error) -> FileError {
-    FileError { kind: "approval record", path: path.into(), cause: cause.into() }
+/// Only the file's owner can read it.
+pub fn replace_file(kind: &'static str, path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let write_file = || {
+        let directory = path::absolute(path)?.with_file_name("");
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        fs::File::open(directory)?.sync_all()
+    };
+    write_file().map_err(|cause| FileError { kind, path: path.into(), cause: cause.into() })
 }
 
 /// Keeps a validator from voting in an epoch that it has left for a recovery, even if its log or its
@@ -92,9 +187,10 @@ pub fn restrict_voting(
     voting_state: &mut VotingState,
 ) -> Result<(), NodeError> {
     let exported = ExportRecord::load(storage, voting_state)?.map(|record| record.epoch);
-    let path =
-        ApprovalRecord::get_path(identity.context.chain_id, &config.key_file, &*identity.signer);
-    let approved = ApprovalRecord::load(&path)?;
+    let approved = ApprovalRecord::load_latest(
+        &ApprovalRecord::list_paths(config, identity),
+        voting_state.epoch,
+    )?;
     let left_epoch = exported.max(approved.map(|record| record.epoch));
     voting_state.requires_rejoin |= Some(voting_state.epoch) <= left_epoch;
     if let Some(epoch) = exported {

@@ -4,11 +4,12 @@ use std::fs;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread::JoinHandle;
 
 use dalton_client::files;
 use dalton_consensus::Message;
 use dalton_node::chain_recovery::*;
-use dalton_node::{Node, NodeOptions};
+use dalton_node::{Node, NodeError, NodeOptions};
 use dalton_types::*;
 use dalton_validator::{Action, Event, PeerMessage, StateMachine};
 
@@ -53,14 +54,51 @@ impl Cluster {
         index: usize,
         proposal: &RecoveryProposal,
     ) -> Result<RecoveryApproval, RecoveryError> {
+        self.approve_in_round(index, proposal, 0)
+    }
+
+    fn approve_in_round(
+        &self,
+        index: usize,
+        proposal: &RecoveryProposal,
+        round: u32,
+    ) -> Result<RecoveryApproval, RecoveryError> {
         CheckedRecovery::check_proposal(
             &self.configs[index],
             copy_file(proposal),
             Default::default(),
         )?
-        .sign_approval()
+        .sign_approval(round)
     }
 
+    fn install_proposal(
+        &self,
+        index: usize,
+        proposal: &RecoveryProposal,
+        approvals: &[RecoveryApproval],
+    ) -> Result<InstalledRecovery, RecoveryError> {
+        install_recovery(&self.configs[index], copy_file(proposal), approvals, None)
+    }
+
+    /// Each start blocks until the validators have exchanged the commit votes of their recovery.
+    fn start_installed_nodes(&mut self, indexes: Range<usize>) {
+        let starts = Vec::from_iter(indexes.map(|index| (index, self.spawn_start(index))));
+        for (index, start) in starts {
+            self.nodes[index] = Some(start.join().unwrap().unwrap());
+        }
+    }
+
+    fn spawn_start(&self, index: usize) -> JoinHandle<Result<Node, NodeError>> {
+        let options = NodeOptions {
+            peer_socket: Some(self.peer_sockets[index].try_clone().unwrap()),
+            client_listener: Some(self.client_listeners[index].try_clone().unwrap()),
+            ..NodeOptions::default()
+        };
+        let config = self.configs[index].clone();
+        std::thread::spawn(move || Node::start(&config, options))
+    }
+
+    /// Passes the commit votes on without a network, and returns them.
     pub fn approve_and_install(
         &self,
         indexes: Range<usize>,
@@ -68,10 +106,13 @@ impl Cluster {
     ) -> Vec<RecoveryApproval> {
         let approvals =
             Vec::from_iter(indexes.clone().map(|it| self.approve_recovery(it, proposal).unwrap()));
-        for config in &self.configs[indexes] {
-            assert!(install_recovery(config, copy_file(proposal), &approvals).unwrap());
+        let install_at = |index| self.install_proposal(index, proposal, &approvals).unwrap();
+        let commit_votes = Vec::from_iter(indexes.clone().map(|it| install_at(it).commit_votes));
+        for index in indexes {
+            let installed = self.install_proposal(index, proposal, &commit_votes).unwrap();
+            assert!(installed.can_vote && installed.commit_votes.votes.is_empty());
         }
-        approvals
+        commit_votes
     }
 
     fn assert_awaits_epoch(&mut self, index: usize) {
@@ -291,7 +332,7 @@ async fn a_validator_halts_if_a_recovery_has_discarded_its_committed_blocks() {
     (0..3).for_each(|index| cluster.delete_data_directory(index));
     let proposal = cluster.propose_from_reports(0..3);
     let approvals = cluster.approve_and_install(0..3, &proposal);
-    assert_refused(install_recovery(&cluster.configs[3], proposal, &approvals), "discards it");
+    assert_refused(cluster.install_proposal(3, &proposal, &approvals), "discards it");
     cluster.start_nodes(0..3).await;
     cluster.start_node(3, None);
     let error = cluster.wait_for_failure(3).await.to_string();
@@ -308,12 +349,7 @@ async fn a_validator_halts_if_a_recovery_has_replaced_a_block_below_the_recovery
 
     // It needs no peer to remember that, and opens no client port.
     cluster.stop_running_nodes();
-    let options = NodeOptions {
-        peer_socket: Some(cluster.peer_sockets[3].try_clone().unwrap()),
-        client_listener: Some(cluster.client_listeners[3].try_clone().unwrap()),
-        ..NodeOptions::default()
-    };
-    let error = Node::start(&cluster.configs[3], options).err().unwrap().to_string();
+    let error = cluster.spawn_start(3).join().unwrap().err().unwrap().to_string();
     assert!(error.contains(expected_cause), "{error}");
 }
 
@@ -345,10 +381,7 @@ async fn only_a_quorum_of_distinct_valid_approvals_is_installed() {
         (cluster.approve_recovery(3, &other_proposal).unwrap(), "for another recovery"),
     ] {
         let approvals = [first.clone(), second.clone(), third];
-        assert_refused(
-            install_recovery(&cluster.configs[0], copy_file(&proposal), &approvals),
-            expected_cause,
-        );
+        assert_refused(cluster.install_proposal(0, &proposal, &approvals), expected_cause);
     }
     assert_eq!(cluster.export_reports(0..1).reports[0].0.height, Height(0));
 }
@@ -372,6 +405,94 @@ async fn an_approval_binds_the_key_on_any_data_directory() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn evenly_split_approvals_are_repeated_in_a_later_round() {
+    let mut cluster = Cluster::create(4, |_| {});
+    cluster.prepare_without_commit(&cluster.sign_transfer(1)).await;
+    let proposals = [0..3, 0..4].map(|indexes| cluster.propose_from_reports(indexes));
+    let split = [0, 1, 2, 3].map(|it| cluster.approve_recovery(it, &proposals[it / 2]).unwrap());
+    let proposal = &proposals[1];
+    assert_refused(cluster.install_proposal(2, proposal, &split[2..]), "a quorum needs 3");
+    assert_refused(cluster.approve_recovery(0, proposal), "with a later --round");
+    assert_refused(cluster.approve_in_round(0, proposal, u32::MAX), "more than 16 after");
+
+    let approvals = [0, 1, 2].map(|it| cluster.approve_in_round(it, proposal, 1).unwrap());
+    let mixed = [approvals[0].clone(), approvals[1].clone(), split[3].clone()];
+    assert_refused(cluster.install_proposal(0, proposal, &mixed), "another round");
+    for index in 0..4 {
+        assert!(cluster.install_proposal(index, proposal, &approvals).unwrap().can_vote);
+    }
+    cluster.start_installed_nodes(0..3);
+    let (_, certificate) = cluster.commit_transfers(1).await.remove(0);
+    let target = certificate.configurations[0].block.proof.votes.target;
+    assert_eq!(target.view.get_recovery_round(), Some(1));
+
+    // The others have ended their exchange, so this one fetches the proofs.
+    cluster.start_node(3, Some(assert_log_is_kept()));
+    cluster.stop_node(0);
+    cluster.commit_transfers(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_yields_only_to_a_quorum_of_a_later_round() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let [first, second] = [0..3, 0..4].map(|indexes| cluster.propose_from_reports(indexes));
+    let approve_all = |indexes: Range<usize>, proposal, round| {
+        Vec::from_iter(indexes.map(|it| cluster.approve_in_round(it, proposal, round).unwrap()))
+    };
+    // Only validator 0 gets a quorum of round 0, and only validator 1 one of round 1.
+    let first_approvals = approve_all(0..3, &first, 0);
+    cluster.install_proposal(0, &first, &first_approvals).unwrap();
+    fs::remove_file(cluster.configs[0].data_directory.join("approved-recovery.toml")).unwrap();
+    assert_refused(cluster.approve_in_round(0, &second, 1), "which may be committed");
+    let second_approvals = approve_all(1..4, &second, 1);
+    cluster.install_proposal(1, &second, &second_approvals).unwrap();
+    for index in 1..3 {
+        assert_refused(
+            cluster.install_proposal(index, &first, &first_approvals),
+            "vote in round 1",
+        );
+    }
+    assert_refused(cluster.approve_in_round(1, &first, 2), "which may be committed");
+
+    approve_all(0..1, &first, 2);
+    for index in [0, 2] {
+        let result = cluster.install_proposal(index, &second, &second_approvals);
+        assert_eq!(result.is_ok(), index == 2);
+    }
+    let approvals = approve_all(0..3, &second, 3);
+    for index in 0..3 {
+        cluster.install_proposal(index, &second, &approvals).unwrap();
+    }
+    cluster.start_installed_nodes(0..3);
+    let (_, certificate) = cluster.commit_transfers(1).await.remove(0);
+    assert_eq!(Some(&certificate.configurations[0].block.header), second.headers.last());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_has_installed_an_abandoned_proposal_follows_the_committed_one() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let [first, second] = [0..4, 0..3].map(|indexes| cluster.propose_from_reports(indexes));
+    let approvals = [1, 2, 3].map(|index| cluster.approve_recovery(index, &first).unwrap());
+    cluster.install_proposal(3, &first, &approvals).unwrap();
+    let approvals = [0, 1, 2].map(|index| cluster.approve_in_round(index, &second, 1).unwrap());
+    for index in 0..3 {
+        cluster.install_proposal(index, &second, &approvals).unwrap();
+    }
+    cluster.start_installed_nodes(0..4);
+    cluster.wait_for_status(3, |status| status.is_voting && status.epoch > Epoch(1)).await;
+}
+
+#[test]
+fn an_approval_record_without_a_round_is_a_lock() {
+    let cluster = Cluster::create(4, |_| {});
+    let [first, second] = [0..3, 0..4].map(|indexes| cluster.propose_from_reports(indexes));
+    let record = format!("epoch = 0\nheight = 1\nhash = \"{}\"\n", first.headers[0].get_hash());
+    fs::write(cluster.configs[0].data_directory.join("approved-recovery.toml"), record).unwrap();
+    assert_refused(cluster.approve_in_round(0, &second, 1), "which may be committed");
+    cluster.approve_in_round(0, &first, 1).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_second_loss_needs_a_second_recovery() {
     let mut cluster = Cluster::create(4, |_| {});
     let proposal = cluster.propose_from_reports(0..4);
@@ -383,9 +504,7 @@ async fn a_second_loss_needs_a_second_recovery() {
     fs::remove_dir_all(cluster.configs[1].data_directory.join("wal")).unwrap();
     for index in 0..2 {
         cluster.export_reports(index..index + 1);
-        assert!(
-            !install_recovery(&cluster.configs[index], copy_file(&proposal), &approvals).unwrap()
-        );
+        assert!(!cluster.install_proposal(index, &proposal, &approvals).unwrap().can_vote);
         cluster.assert_awaits_epoch(index);
     }
 
@@ -494,7 +613,7 @@ async fn a_prepared_key_rotation_is_approved_with_both_keys() {
     let mut approvals =
         Vec::from_iter((0..3).map(|it| cluster.approve_recovery(it, &proposal).unwrap()));
     let config = &cluster.configs[2];
-    assert_refused(install_recovery(config, copy_file(&proposal), &approvals), "a quorum needs 3");
+    assert_refused(cluster.install_proposal(2, &proposal, &approvals), "a quorum needs 3");
     approvals[2] = {
         let mut checked =
             CheckedRecovery::check_proposal(config, copy_file(&proposal), Default::default())
@@ -502,13 +621,20 @@ async fn a_prepared_key_rotation_is_approved_with_both_keys() {
         assert_eq!(checked.find_missing_key(), Some(public_key));
         assert_refused(checked.add_new_key(&config.key_file), "no prepared block rotates");
         checked.add_new_key(&key_file).unwrap();
-        checked.sign_approval().unwrap()
+        checked.sign_approval(0).unwrap()
     };
-    for config in &cluster.configs[0..3] {
-        assert!(install_recovery(config, copy_file(&proposal), &approvals).unwrap());
+    for index in 0..3 {
+        let installed = cluster.install_proposal(index, &proposal, &approvals).unwrap();
+        assert!(installed.can_vote);
+        assert_eq!(installed.missing_key, (index == 2).then_some(public_key));
     }
+    install_recovery(config, copy_file(&proposal), &approvals, Some(&key_file)).unwrap();
+    let old_key_start = cluster.spawn_start(2);
+    cluster.start_installed_nodes(0..2);
+    let result = old_key_start.join().unwrap();
+    assert!(matches!(result, Err(NodeError::KeyReplaced { .. })), "{:?}", result.err());
     cluster.configs[2].key_file = key_file;
-    (0..3).for_each(|index| cluster.start_node(index, None));
+    cluster.start_node(2, None);
     assert_eq!(cluster.commit_transfers(1).await[0].1.configurations.len(), 2);
 }
 
@@ -532,7 +658,7 @@ async fn a_checkpoint_beyond_the_surviving_data_prevents_a_recovery() {
     let proposal = cluster.propose_from_reports(0..3);
     assert_refused(cluster.approve_recovery(3, &proposal), expected_cause);
     let approvals = cluster.approve_and_install(0..3, &proposal);
-    assert_refused(install_recovery(&cluster.configs[3], proposal, &approvals), "discards it");
+    assert_refused(cluster.install_proposal(3, &proposal, &approvals), "discards it");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -555,7 +681,7 @@ async fn a_late_approver_is_told_to_install_and_not_to_export() {
     cluster.wait_for_height(3, Height(1)).await;
     cluster.stop_running_nodes();
     assert_refused(cluster.approve_recovery(3, &proposal), "run `dalton chain recover install`");
-    assert!(install_recovery(&cluster.configs[3], proposal, &approvals).unwrap());
+    assert!(cluster.install_proposal(3, &proposal, &approvals).unwrap().can_vote);
 }
 
 #[test]

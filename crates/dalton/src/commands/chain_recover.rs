@@ -50,12 +50,15 @@ pub enum Command {
         proposal: PathBuf,
         #[command(flatten)]
         checks: Checks,
-        /// Where to save the approval. It is final: the key approves no other recovery of this epoch
+        /// Where to save the approval. The key approves no other recovery in this round
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
         /// Also sign with this key, to which a prepared block rotates the validator
         #[arg(long, value_name = "FILE")]
         new_key: Option<PathBuf>,
+        /// After a split of the approvals, a number above every earlier round
+        #[arg(long, default_value_t = 0, value_name = "NUMBER", requires = "output")]
+        round: u32,
     },
     /// Step 4, each validator: store a proposal that over two thirds of the stake has approved
     Install {
@@ -64,6 +67,9 @@ pub enum Command {
         proposal: PathBuf,
         #[arg(required = true, value_name = "APPROVAL")]
         approvals: Vec<PathBuf>,
+        /// Also sign with this key, to which a prepared block rotates the validator
+        #[arg(long, value_name = "FILE")]
+        new_key: Option<PathBuf>,
     },
 }
 
@@ -160,7 +166,7 @@ impl Command {
                 proposal.save_file(&output)?;
                 Ok(describe_plan(&plan, unstored_height, "Proposal", Some(&output)))
             }
-            Self::Approve { node, proposal, checks, output, new_key } => {
+            Self::Approve { node, proposal, checks, output, new_key, round } => {
                 let (config, proposal) = (
                     load_config_in_node_release(&node.config)?,
                     RecoveryProposal::load_file(&proposal)?,
@@ -171,36 +177,45 @@ impl Command {
                 if let Some(output) = &output {
                     checks.check_discard_flag(&checked.plan)?;
                     check_output(output)?;
-                    checked.sign_approval()?.save_file(output)?;
+                    checked.sign_approval(round)?.save_file(output)?;
                 }
                 let mut report =
                     describe_plan(&checked.plan, unstored_height, "Approval", output.as_deref());
-                if let Some(key) = checked.find_missing_key() {
-                    let text = format!(
-                        "a prepared block rotates this validator to {key}; the approval counts only with --new-key FILE"
-                    );
-                    report.add_field("Missing key", text, "missing_key", key);
-                }
+                add_missing_key(&mut report, checked.find_missing_key());
                 Ok(report)
             }
-            Self::Install { node, proposal, approvals } => {
+            Self::Install { node, proposal, approvals, new_key } => {
                 let (config, proposal) = (
                     load_config_in_node_release(&node.config)?,
                     RecoveryProposal::load_file(&proposal)?,
                 );
                 let approvals: Result<Vec<_>, _> =
                     approvals.iter().map(|path| RecoveryApproval::load_file(path)).collect();
-                let can_vote = install_recovery(&config, proposal, &approvals?)?;
-                let text = match can_vote {
-                    true => "The recovery is installed. Start the validator.",
+                let installed =
+                    install_recovery(&config, proposal, &approvals?, new_key.as_deref())?;
+                let text = match installed.can_vote {
+                    true => {
+                        "The recovery is installed. Start the validator: it waits until a quorum has done both.\n"
+                    }
                     false => {
                         "The recovery is installed, but it has no report of this data directory. Start \
-                         the validator: it votes once the others have committed its rejoin."
+                         the validator: it votes once the others have committed its rejoin.\n"
                     }
                 };
-                Ok(Report::new(text, json!({ "can_vote": can_vote })))
+                let mut report = Report::new(text, json!({ "can_vote": installed.can_vote }));
+                add_missing_key(&mut report, installed.missing_key);
+                Ok(report)
             }
         }
+    }
+}
+
+fn add_missing_key(report: &mut Report, missing_key: Option<dalton_types::PublicKey>) {
+    if let Some(key) = missing_key {
+        let text = format!(
+            "a prepared block rotates this validator to {key}; its vote counts only with --new-key FILE"
+        );
+        report.add_field("Missing key", text, "missing_key", key);
     }
 }
 

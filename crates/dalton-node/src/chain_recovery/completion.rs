@@ -1,0 +1,190 @@
+//! Exchanging the commit votes of an installed recovery, before the validator starts.
+//!
+//! Consensus does not run meanwhile, so that no peer can make the validator commit another block.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use dalton_network::{Network, NetworkEvent};
+use dalton_sync::{SyncMessage, SyncRequest};
+use dalton_types::{Application, BlockRecord, ConfigurationProof, ValidatorIndex, Vote, decode};
+use dalton_validator::PeerMessage;
+
+use super::install::{Installation, PendingRecovery};
+use super::{RecoveryError, RecoveryFile, Result};
+use crate::NodeConfig;
+use crate::peers::send_message;
+use crate::proof_exchange::ProofExchange;
+
+const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Blocks until the pending recovery, if there is one, is stored or can no longer be.
+/// `peer_socket` replaces `peer_listen_address`.
+pub(crate) fn complete_recovery(
+    config: &NodeConfig,
+    peer_socket: Option<&UdpSocket>,
+) -> Result<()> {
+    let path = PendingRecovery::get_path(config);
+    if !path.exists() {
+        return Ok(());
+    }
+    let pending = PendingRecovery::load_file(&path)?;
+    let installation = match Installation::execute_proposal(config, &pending.proposal) {
+        Err(
+            error @ (RecoveryError::DiscardedBlock(_) | RecoveryError::UnreachableBlock { .. }),
+        ) => {
+            tracing::warn!(%error, "ignoring the installed recovery");
+            let _ = fs::remove_file(path);
+            return Ok(());
+        }
+        result => result?,
+    };
+    let mut exchange = VoteExchange::new(installation, pending);
+    if !exchange.installation.is_certified() {
+        exchange.run_exchange(config, peer_socket)?;
+    }
+    if exchange.installation.is_certified() {
+        tracing::info!("a quorum has installed the recovery");
+        return exchange.installation.store_blocks(config).map(drop);
+    }
+    tracing::warn!("the chain has continued without this validator, or with another recovery");
+    exchange.installation.store_configuration_proofs()
+}
+
+struct VoteExchange {
+    installation: Installation,
+    pending: PendingRecovery,
+    /// The unverified votes of each peer in the own round.
+    votes: BTreeMap<ValidatorIndex, Vec<Vote>>,
+    /// The running peers whose last answer did not hold a requested block.
+    peers_without_blocks: BTreeSet<ValidatorIndex>,
+    /// The peers whose current answer holds a block.
+    peers_with_record: BTreeSet<ValidatorIndex>,
+}
+
+impl VoteExchange {
+    fn new(mut installation: Installation, pending: PendingRecovery) -> Self {
+        installation.certify_blocks(&pending.commit_votes);
+        let (votes, peers_without_blocks, peers_with_record) = Default::default();
+        Self { installation, pending, votes, peers_without_blocks, peers_with_record }
+    }
+
+    fn run_exchange(&mut self, config: &NodeConfig, peer_socket: Option<&UdpSocket>) -> Result<()> {
+        let membership = &self.installation.local.membership;
+        let private_key = &dalton_client::files::load_private_key(&config.key_file)?;
+        let (network, events) = ProofExchange { config, private_key, peer_socket }
+            .connect_peers(membership.linked_context.clone(), membership.peer_addresses.clone())?;
+        let (mut resend_at, mut warn_at) = (Instant::now(), Instant::now() + WARNING_INTERVAL);
+        while !self.installation.is_certified() && !self.is_obsolete() {
+            if Instant::now() >= resend_at {
+                self.send_votes(&network, None);
+                resend_at = Instant::now() + RESEND_INTERVAL;
+            }
+            if Instant::now() >= warn_at {
+                let senders = Vec::from_iter(self.votes.keys().map(|index| index.0));
+                tracing::warn!(
+                    ?senders,
+                    "waiting until a quorum has installed the same recovery and round, and has started"
+                );
+                warn_at = Instant::now() + WARNING_INTERVAL;
+            }
+            match events.recv_timeout(RESEND_INTERVAL) {
+                Ok(NetworkEvent::Connected(peer)) => self.send_votes(&network, Some(peer)),
+                Ok(NetworkEvent::ConfigurationProof(proof)) => self.append_proofs(&[*proof]),
+                Ok(NetworkEvent::Frame(frame)) => {
+                    if let Ok(PeerMessage::Sync(message)) = decode(&frame.payload) {
+                        self.handle_message(frame.sender, message);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// A peer that has finished sends no votes, but serves the blocks with their proofs.
+    fn send_votes(&mut self, network: &Network, recipient: Option<ValidatorIndex>) {
+        let sender = network.get_sender();
+        let send_sync =
+            |recipient, message| send_message(&sender, recipient, &PeerMessage::Sync(message));
+        send_sync(recipient, SyncMessage::RecoveryVotes(self.pending.commit_votes.clone()));
+        let heights = self.installation.iter_uncertified_blocks().map(|it| it.get_header().height);
+        let heights = Vec::from_iter(heights);
+        if let (Some(&first_height), Some(&last_height)) = (heights.first(), heights.last()) {
+            let configurations = &self.installation.local.membership.configurations;
+            let configuration_number = configurations.get_latest().configuration_number;
+            let request = SyncRequest::History {
+                configuration_number,
+                first_height,
+                last_height,
+                skips_gap: false,
+            };
+            send_sync(recipient, SyncMessage::Request(request));
+        }
+    }
+
+    fn handle_message(&mut self, sender: ValidatorIndex, message: SyncMessage) {
+        match message {
+            SyncMessage::RecoveryVotes(votes) => {
+                let own_votes = &self.pending.commit_votes;
+                // A validator whose key a prepared block rotates signs with two.
+                if votes.len() <= 2 * self.pending.proposal.headers.len()
+                    && votes.first().map(|it| it.target) == own_votes.first().map(|it| it.target)
+                    && self.votes.get(&sender).is_none_or(|known| known.len() < votes.len())
+                {
+                    self.votes.insert(sender, votes);
+                    let all_votes = own_votes.iter().chain(self.votes.values().flatten());
+                    self.installation.certify_blocks(&Vec::from_iter(all_votes.copied()));
+                }
+            }
+            SyncMessage::Configurations(proofs) => self.append_proofs(&proofs),
+            SyncMessage::HistoryRecord(record) => {
+                self.peers_with_record.insert(sender);
+                self.adopt_proof(*record);
+            }
+            SyncMessage::HistoryEnd { .. } => {
+                match self.peers_with_record.remove(&sender) {
+                    true => self.peers_without_blocks.remove(&sender),
+                    false => self.peers_without_blocks.insert(sender),
+                };
+            }
+            _ => {}
+        }
+    }
+
+    fn adopt_proof(&mut self, BlockRecord { header, proof, .. }: BlockRecord) {
+        let block =
+            self.installation.iter_uncertified_blocks().find(|it| *it.get_header() == header);
+        if let Some(prepared) = block.filter(|it| proof.verify(&it.context, &header).is_ok()) {
+            prepared.block.record.proof = proof;
+        }
+    }
+
+    fn append_proofs(&self, proofs: &[ConfigurationProof]) {
+        if let Err(error) = self.installation.local.membership.configurations.append_proofs(proofs)
+        {
+            tracing::debug!(%error, "ignoring a peer's configuration proof");
+        }
+    }
+
+    /// Returns whether another recovery is committed, or this one is and its proofs are out of reach:
+    /// the peers have pruned its blocks, or it has retired this key.
+    fn is_obsolete(&self) -> bool {
+        let (local, headers) = (&self.installation.local, &self.pending.proposal.headers);
+        let chain = local.membership.configurations.get_chain();
+        let number = local.ledger.get_context().configuration_number as usize;
+        let changes =
+            headers.iter().filter(|it| it.next_configuration_hash != it.configuration_hash);
+        let changes = Vec::from_iter(changes.filter(|it| it.height > local.ledger.get_height()));
+        let proofs = chain.get_proofs().get(number..).unwrap_or_default();
+        let validators = &chain.get_latest().validators;
+        let peers = validators.iter_indexes().filter(|it| self.peers_without_blocks.contains(it));
+        let is_out_of_reach = validators.sum_stake(peers) >= validators.get_witness_stake()
+            || validators.find_index(&local.identity.signer.get_public_key()).is_none();
+        changes.iter().zip(proofs).any(|(&own, proof)| *own != proof.block.header)
+            || (proofs.len() >= changes.len() && is_out_of_reach)
+    }
+}
