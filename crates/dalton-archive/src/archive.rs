@@ -136,6 +136,7 @@ impl Archive {
         check_window_length(window_ms)?;
         // Rayon panics if it cannot start its threads, which a thread limit could cause later.
         rayon::current_num_threads();
+        store.restore_deleted_archive().await?;
         match Self::open(store.clone(), genesis.clone()).await {
             Err(ArchiveError::NoArchive(_)) => {}
             // A recovered root can have a new id, on which concurrent writers must agree.

@@ -33,6 +33,11 @@ impl<S: HttpService> HttpService for RedactingService<S> {
     }
 }
 
+/// Returns S3's error code from the body of a failed response, or an empty string.
+pub fn parse_error_code(body: &[u8]) -> String {
+    quick_xml::de::from_reader(body).map(|error: ErrorBody| error.code).unwrap_or_default()
+}
+
 fn redact_body(body: &[u8], credentials: &[String]) -> Option<String> {
     let mut error: ErrorBody = quick_xml::de::from_reader(body).ok()?;
     for credential in credentials.iter().filter(|credential| !credential.is_empty()) {

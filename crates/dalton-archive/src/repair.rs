@@ -59,6 +59,7 @@ impl WindowRepair {
         self.next_window = archive.find_child_window(last_header, number).await?;
         if self.next_window.is_none() {
             let later_windows = number + 1..archive.list_all_windows().end;
+            archive.restore_first_window(later_windows.clone()).await?;
             let mut segments = SegmentReader::new(archive, later_windows);
             let child = segments.find_child(archive, last_header).await?;
             self.next_window =

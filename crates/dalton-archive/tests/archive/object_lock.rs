@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::process::Command;
 
-use dalton_archive::StoreLocation;
+use dalton_archive::{Archive, StoreLocation};
 
 use crate::support::*;
 
@@ -90,4 +90,25 @@ async fn history_under_a_default_retention_is_restored_without_another_copy() {
          </Rule></ObjectLockConfiguration>",
     ))
     .await;
+}
+
+#[tokio::test]
+#[ignore = "needs .ci/with-s3"]
+async fn one_repair_restores_a_locked_bucket_after_a_recursive_deletion() {
+    for keeps_root in [false, true] {
+        let (history, mut store) = (History::with_outage(), TestStore::new());
+        BucketClient::create(&mut store);
+        history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+        for path in store.list_paths("").await {
+            if !keeps_root || path.as_ref() != "root" {
+                store.set_object(&path, None).await;
+            }
+        }
+        let archive =
+            Archive::open_or_create(store.store.clone(), history.get_context(), WINDOW_MS);
+        let archive = archive.await.unwrap();
+        let (_, errors) = run_scrub(&archive, vec![archive.clone()]).await;
+        assert_eq!(errors, Vec::<String>::new(), "keeps_root={keeps_root}");
+        history.assert_complete(&store).await;
+    }
 }

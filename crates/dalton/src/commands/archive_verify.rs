@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use dalton_archive::{Archive, ArchiveError, Scrub, ScrubEvent, ScrubSummary, StoreLocation};
+use dalton_archive::{
+    Archive, ArchiveError, Scrub, ScrubEvent, ScrubSummary, Store, StoreLocation,
+};
 use dalton_ledger::Ledger;
 use dalton_types::{ArchiveEntry, ChainContext, Genesis, Height, Nonce};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -64,6 +66,9 @@ impl Arguments {
     pub async fn run(self, output: Output) -> Result<Report> {
         let (genesis, context) = load_newest_checkpoint(&self.connection.genesis)?;
         let context = Arc::new(context);
+        if !self.repair_from.is_empty() {
+            open_store(&self.store)?.restore_deleted_archive().await.map_err(convert_error)?;
+        }
         let archive = open_archive(&self.store, &context).await?;
         let confirmed_height = match self.to_height {
             None => self.find_confirmed_height(&archive).await,
@@ -218,9 +223,12 @@ impl Arguments {
     }
 }
 
+fn open_store(location: &str) -> Result<Store> {
+    Ok(StoreLocation::from(location.to_owned()).open_store(Path::new(""))?)
+}
+
 async fn open_archive(location: &str, context: &Arc<ChainContext>) -> Result<Archive> {
-    let store = StoreLocation::from(location.to_owned()).open_store(Path::new(""))?;
-    Archive::open(store, context.clone()).await.map_err(convert_error)
+    Archive::open(open_store(location)?, context.clone()).await.map_err(convert_error)
 }
 
 fn convert_error(error: ArchiveError) -> anyhow::Error {
