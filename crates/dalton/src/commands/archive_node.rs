@@ -2,10 +2,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf, absolute};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use dalton_archive::StoreLocation;
 use dalton_client::{Client, files};
-use dalton_node::{ArchiveConfig, ArchiveNode, ReleaseStore, RestoredRange};
+use dalton_node::{ArchiveConfig, ArchiveNode, NodeError, ReleaseStore, RestoredRange, Successor};
 use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
@@ -119,8 +119,16 @@ impl Command {
             Self::Restore { config, store } => block_on(async {
                 let node_config = load_config_in_node_release(&config)?;
                 let store = StoreLocation::from(store).open_store(Path::new(""))?;
-                let range = dalton_node::restore_validator(&node_config, store).await?;
-                Ok(describe_restored_range(&range, &config))
+                match dalton_node::restore_validator(&node_config, store).await {
+                    // On a new disk, only the store's proofs show that the staged release is current.
+                    Err(error @ NodeError::ReleaseRequired { .. }) => {
+                        let releases = ReleaseStore::for_validator(&config)?;
+                        let successor = releases.run_release(|| Err(error))?;
+                        successor.map(Successor::replace_process).transpose()?;
+                        bail!("a signal has interrupted the switch to the staged release")
+                    }
+                    range => Ok(describe_restored_range(&range?, &config)),
+                }
             }),
         }
     }

@@ -3,6 +3,9 @@
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
+use dalton_testnet::Launcher;
+use dalton_types::Height;
+
 use super::fixture::{Fixture, NEXT_BUILD, create_stage_command};
 use super::load::Load;
 use super::{TRANSFER, create_auction};
@@ -70,6 +73,38 @@ fn the_previous_binary_recovers_a_chain_that_has_switched() {
     (0..4).for_each(|index| fixture.start_validator(index, PROGRAM));
     fixture.wait_until_committing();
     assert_eq!(fixture.workspace.run_json(0, "account get alice.key")["balance_cents"], 9900);
+}
+
+#[test]
+fn a_restore_on_a_new_disk_executes_the_staged_release_after_its_switch() {
+    let mut fixture = Fixture::start();
+    let (layout, operator_path) =
+        (fixture.testnet.get_layout(), fixture.workspace.get_path("operator.key"));
+    let operator = dalton_client::files::load_private_key(&operator_path).unwrap();
+    layout.add_archive(|config, _| config.window_ms = 500).unwrap();
+    fixture.runtime.block_on(layout.register_archives(&fixture.client, &operator)).unwrap();
+    let address = layout.read_archive_address(0).unwrap();
+    let launcher = Launcher::new(PROGRAM, ["archive", "start", "--config"]);
+    fixture.testnet.start_archives(&launcher).unwrap();
+    let wait_for_archive = |fixture: &Fixture, height| {
+        wait_until("the archive stores the block", || {
+            let status = fixture.runtime.block_on(fixture.client.get_archive_status(&address));
+            status.is_ok_and(|status| status.stored_height > height)
+        })
+    };
+    wait_for_archive(&fixture, Height(0));
+    let stage = format!("archive stage --config testnet/archive-0/config.toml {NEXT_BUILD}");
+    fixture.workspace.run_json(0, &stage);
+    fixture.workspace.run_json(0, &fixture.prepare_switch([NEXT_BUILD; 4]));
+    let height = fixture.wait_for_switch().height;
+    wait_for_archive(&fixture, height);
+    fixture.testnet.stop_all().unwrap();
+
+    delete_data_directory(&fixture, 3);
+    fixture.stage_binary(3, NEXT_BUILD);
+    let restore =
+        "archive restore --config testnet/validator-3/config.toml --store testnet/archive-0/store";
+    assert!(fixture.workspace.run_json(0, restore)["last_height"].as_u64() > Some(height.0));
 }
 
 /// Any other user may stage there, so each user checks its own half.
