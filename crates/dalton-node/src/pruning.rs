@@ -6,7 +6,7 @@
 
 mod sample;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,7 +22,7 @@ use dalton_types::{
 use dalton_validator::PeerMessage;
 use parking_lot::Mutex;
 
-use self::sample::{Connector, Sampler};
+use self::sample::{Connector, Partition, Sampler};
 use crate::error::describe_system_error;
 use crate::health::get_history_start;
 use crate::mailbox::Mailbox;
@@ -46,7 +46,11 @@ const WARNING_HORIZON: Duration = Duration::from_secs(7 * 86_400);
 #[derive(Clone, Default)]
 pub struct PrunableRanges(Arc<Mutex<BTreeMap<ValidatorIndex, (HeightRange, Instant)>>>);
 
-type RangePublisher = Box<dyn Fn(HeightRange) + Send>;
+pub struct RangePublisher {
+    ranges: PrunableRanges,
+    index: ValidatorIndex,
+    sender: NetworkSender,
+}
 
 impl PrunableRanges {
     pub fn set_range(&self, index: ValidatorIndex, range: HeightRange) {
@@ -62,11 +66,21 @@ impl PrunableRanges {
 
     /// `index` is that of this validator.
     pub fn create_publisher(&self, index: ValidatorIndex, sender: NetworkSender) -> RangePublisher {
-        let ranges = self.clone();
-        Box::new(move |range| {
-            ranges.set_range(index, range);
-            send_message(&sender, None, &PeerMessage::PrunableRange(range));
-        })
+        RangePublisher { ranges: self.clone(), index, sender }
+    }
+}
+
+impl RangePublisher {
+    fn publish_range(&self, range: HeightRange) {
+        self.ranges.set_range(self.index, range);
+        send_message(&self.sender, None, &PeerMessage::PrunableRange(range));
+    }
+
+    /// Divides the heights among the validators that publish a range, which are those that prune.
+    fn get_partition(&self) -> Partition {
+        let mut indexes = BTreeSet::from_iter(self.ranges.list_ranges().into_keys());
+        indexes.insert(self.index);
+        Partition { index: indexes.range(..self.index).count() as u64, count: indexes.len() as u64 }
     }
 }
 
@@ -91,7 +105,7 @@ impl Pruning {
         config: &NodeConfig,
         identity: &dalton_validator::Identity,
         storage: &Storage,
-        publish_range: RangePublisher,
+        publisher: RangePublisher,
         prunable_block_count: Arc<AtomicU64>,
     ) -> Result<Self, NodeError> {
         let mailbox = threads.create_mailbox::<Option<PruningInput>>();
@@ -102,7 +116,7 @@ impl Pruning {
             reader: storage.get_reader(),
             snapshots: storage.get_snapshot_store(),
             pruner: storage.create_pruner(),
-            publish_range,
+            publisher,
             prunable_block_count,
             next_advance_at: Instant::now(),
             has_sample_failed: false,
@@ -183,7 +197,7 @@ struct Worker {
     reader: BlockReader,
     snapshots: SnapshotStore,
     pruner: BlockPruner,
-    publish_range: RangePublisher,
+    publisher: RangePublisher,
     prunable_block_count: Arc<AtomicU64>,
     next_advance_at: Instant,
     has_sample_failed: bool,
@@ -237,7 +251,7 @@ impl Worker {
         if archived_height > Height(0) {
             let first_height = self.reader.get_pruned_height().add_blocks(1);
             let gap = gaps.iter().find(|gap| gap.contains(&first_height.0));
-            (self.publish_range)(HeightRange {
+            self.publisher.publish_range(HeightRange {
                 first_height: gap.map_or(first_height, |gap| Height(gap.end)),
                 last_height: prunable_height,
             });
@@ -264,7 +278,10 @@ impl Worker {
                     last.height >= target_height && confirmations.now_ms < last.expiry_ms
                 })
             });
-            for public_key in sampler.list_failing_archives(&archives, &self.reader, &heights)? {
+            let partition = self.publisher.get_partition();
+            for public_key in
+                sampler.list_failing_archives(&archives, &self.reader, &heights, partition)?
+            {
                 confirmations.ranges.remove(&public_key);
             }
             confirmations.now_ms =

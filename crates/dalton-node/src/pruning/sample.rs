@@ -1,7 +1,10 @@
-//! Reading random blocks back from the archives, immediately before they are pruned.
+//! Reading blocks back from the archives, immediately before they are pruned.
 //!
 //! A confirmation is up to 60 s old, and only a claim. To answer a lookup, an archive must read the
 //! block's index and all of the block, although the reply is only a certificate.
+//!
+//! Each validator looks up random blocks, which no faulty peer can skip for it, and then its
+//! [`Partition`]. So one validator looks up each block before it prunes its own copy.
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -27,9 +30,18 @@ use crate::threads::{StopSignal, build_runtime};
 use crate::throttle::LogThrottle;
 
 const SAMPLE_BLOCK_COUNT: usize = 8;
+/// It bounds the blocks that a validator reads from its own disk for one sample.
+const MAX_PARTITION_BLOCK_COUNT: usize = 128;
 /// No further lookup starts after this long, so a slow store gets a smaller sample.
 const SAMPLE_DURATION: Duration = Duration::from_secs(5);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The heights whose remainder by `count` is `index`.
+#[derive(Clone, Copy)]
+pub struct Partition {
+    pub index: u64,
+    pub count: u64,
+}
 
 /// What a lookup must return. A block without transactions is looked up by its height.
 struct SampledBlock {
@@ -64,10 +76,12 @@ impl Sampler {
         archives: &[ArchiveEntry],
         reader: &BlockReader,
         heights: &[Range<u64>],
+        partition: Partition,
     ) -> Result<Vec<PublicKey>, StorageError> {
         self.failed_heights.retain(|_, height| heights.iter().any(|span| span.contains(&height.0)));
         let mut blocks = Vec::new();
-        for height in select_heights(heights).chain(self.failed_heights.values().copied()) {
+        let selected = select_heights(heights).chain(list_partition_heights(heights, partition));
+        for height in selected.chain(self.failed_heights.values().copied()) {
             blocks.extend(reader.read_block(height)?.map(|block| SampledBlock {
                 header: block.record.header.clone(),
                 transaction: block.iter_positioned_transactions().choose(&mut rand::rng()).cloned(),
@@ -109,6 +123,15 @@ fn select_heights(spans: &[Range<u64>]) -> impl Iterator<Item = Height> {
     let count = heights.clone().count();
     let indexes = rand::seq::index::sample(&mut rand::rng(), count, count.min(SAMPLE_BLOCK_COUNT));
     indexes.into_iter().filter_map(move |index| heights.clone().nth(index).map(Height))
+}
+
+fn list_partition_heights(
+    spans: &[Range<u64>],
+    partition: Partition,
+) -> impl Iterator<Item = Height> {
+    let heights = spans.iter().cloned().flatten();
+    let own_heights = heights.filter(move |height| height % partition.count == partition.index);
+    own_heights.map(Height).take(MAX_PARTITION_BLOCK_COUNT)
 }
 
 impl Connector {
@@ -163,7 +186,11 @@ impl SampledBlock {
             Reply::Failed(error) => return Err(error.describe_for_archive()),
             _ => return Err("the reply does not match the query".to_owned()),
         };
-        let is_equal = certified.header == self.header && transaction == self.transaction;
+        // A header does not show which copy of a repeated transaction has the position, and copies
+        // can differ in their signatures. The id covers the rest.
+        let [found_id, expected_id] =
+            [&transaction, &self.transaction].map(|it| it.as_ref().map(Transaction::get_id));
+        let is_equal = certified.header == self.header && found_id == expected_id;
         is_equal.then_some(()).ok_or("the reply differs from the validator's copy".to_owned())
     }
 }
@@ -172,7 +199,39 @@ impl SampledBlock {
 mod tests {
     use std::collections::BTreeSet;
 
+    use dalton_types::Signature;
+    use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
+
     use super::*;
+
+    #[test]
+    fn the_partitions_hold_each_stored_height_once() {
+        let spans = [5..150, 1 << 40..(1 << 40) + 100];
+        for count in [4, 7, 64] {
+            let list_heights = |index| list_partition_heights(&spans, Partition { index, count });
+            let mut heights: Vec<_> = (0..count).flat_map(list_heights).collect();
+            heights.sort_unstable();
+            assert!(heights.into_iter().eq(spans.iter().cloned().flatten().map(Height)), "{count}");
+        }
+    }
+
+    #[test]
+    fn a_reply_can_have_another_copy_of_the_transaction() {
+        let chain = TestChain::new(&[1; 4], 2);
+        let [transfer, other] =
+            [0, 1].map(|it| chain.sign_transfer(it, GENESIS_TIME_MS.add_ms(9000)));
+        let batch = chain.create_batch(0, GENESIS_TIME_MS, std::slice::from_ref(&transfer));
+        let block = chain.commit_block(&chain.context.genesis_header, vec![batch]);
+        let copy = Transaction::from_parts(transfer.get_body().clone(), Signature::ZERO);
+        for (transaction, is_accepted) in [(copy, true), (other, false)] {
+            let sampled = SampledBlock {
+                header: block.record.header.clone(),
+                transaction: Some(transaction),
+            };
+            let reply = Reply::Committed(crate::server::create_committed_transaction(&block, 0));
+            assert_eq!(sampled.check_reply(reply).is_ok(), is_accepted);
+        }
+    }
 
     #[test]
     fn samples_cover_exactly_the_stored_heights() {
