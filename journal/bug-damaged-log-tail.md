@@ -73,3 +73,14 @@ Two chaos scenarios proved sensitive to such shifts. With the base duration doub
 
 **Tests.** `damage_to_the_last_wal_frame_and_its_copy_requires_a_rejoin` tries 9 pairs of damage on 12 entries, and failed before.
 `power_loss_during_a_wal_write_recovers_the_old_or_new_entry` tears both writes, forbids a rejoin, and failed without the sector checksums.
+
+## 0.6.0: one write discarded, and the other damaged
+
+No code was changed. Each of the two cases has the bytes of a state that must keep voting:
+
+| Discarded | Damaged | Same bytes as | A rejoin there would |
+| --- | --- | --- | --- |
+| The copy | The frame | A power loss during the frame's write | Halt the chain after a joint power loss, which can tear every log |
+| The frame | The copy | Damage to the obsolete copy alone | Halt a chain of fewer than four after one harmless fault |
+
+A third copy would move the limit to three faults, for a third sync per vote. `known_issue_a_discarded_wal_write_with_a_damaged_copy_requires_a_rejoin` shows the case.

@@ -200,6 +200,22 @@ fn damage_to_the_last_wal_frame_and_its_copy_requires_a_rejoin() {
 }
 
 #[test]
+#[should_panic(expected = "a synced entry is forgotten without a rejoin")]
+fn known_issue_a_discarded_wal_write_with_a_damaged_copy_requires_a_rejoin() {
+    let Interval { before, after } = &WAL_INTERVALS[0];
+    let is_written = |path: &Path| path != Path::new("wal/synced") && before[path] != after[path];
+    for (path, bytes) in after.iter().filter(|(path, _)| is_written(path)) {
+        // The other write is discarded, and a power loss takes the sync marker.
+        let (mut image, mut bytes) = (before.clone(), bytes.clone());
+        let offset = bytes.iter().zip(&before[path]).position(|(new, old)| new != old).unwrap();
+        bytes[offset] ^= 1;
+        image.insert(path.clone(), bytes);
+        let state = Fixture::from_image(&image).open_session().recovered.voting_state;
+        assert!(state.requires_rejoin, "a synced entry is forgotten without a rejoin");
+    }
+}
+
+#[test]
 fn wal_intervals_overwrite_both_files() {
     for path in ["wal/000000000000", "wal/000000000001"].map(Path::new) {
         let changes_first_page = |interval: &Interval| {
