@@ -9,8 +9,11 @@ use std::time::Duration;
 use dalton_archive::{
     ArchiveError, ArchiveWriter, BlockError, Tail, is_approved_by_recovery, verify_block,
 };
+use dalton_client::{Endpoint, SharedConfigurations};
 use dalton_types::{BlockHeader, BlockRecord, CertificateError, CommittedBlock, Height, Timestamp};
+use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join};
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,6 +31,9 @@ const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_secs(16);
 const TAIL_DELAY: Duration = Duration::from_secs(2);
 /// While no block arrives, the tail is read back at this interval.
 const TAIL_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+/// While no source has the next block, the validators' configuration proofs are compared this often.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
 const DISCARD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Why no further block can be appended.
@@ -36,6 +42,8 @@ enum Interruption {
     Loss(Box<BlockHeader>),
     /// A chain recovery has discarded the last block that was read, which has this height.
     Discard(Height),
+    /// A chain recovery has discarded the block of this height, whose configuration proof is stored.
+    DiscardedConfiguration(Height),
     Stop,
 }
 
@@ -56,6 +64,9 @@ pub async fn follow_chain(context: &Context, stop_signal: &StopSignal) -> Result
                 continue;
             }
             Ok(Interruption::Discard(height)) if height <= archive.get_end().last_height => {
+                return Err(NodeError::DiscardedArchiveBlock(height));
+            }
+            Ok(Interruption::DiscardedConfiguration(height)) => {
                 return Err(NodeError::DiscardedArchiveBlock(height));
             }
             Ok(Interruption::Discard(height)) => {
@@ -108,7 +119,7 @@ async fn copy_blocks(
         try_join(read_until_stop, write_blocks(context, &mut writer, tail, receiver)).await?;
     match interruption {
         Interruption::Loss(_) => writer.store_open_window().await?,
-        Interruption::Discard(_) | Interruption::Stop => writer.store_tail().await?,
+        _ => writer.store_tail().await?,
     }
     Ok(interruption)
 }
@@ -119,6 +130,7 @@ async fn read_blocks(
     sender: mpsc::Sender<Arc<CommittedBlock>>,
 ) -> Interruption {
     let (mut source, mut missing_since) = (BlockSource::new(context), None);
+    let mut next_comparison_at = Instant::now();
     loop {
         let (height, is_displaced) = (parent.height.add_blocks(1), Cell::new(false));
         let read = source.read_block(height, |configurations, record| {
@@ -148,9 +160,43 @@ async fn read_blocks(
         } else if is_lost && let Some(header) = find_retained_header(context, &parent).await {
             return Interruption::Loss(header.into());
         } else {
+            if Instant::now() >= next_comparison_at {
+                let search = timeout(COMPARISON_TIMEOUT, find_discarded_configuration(context));
+                if let Ok(Some(height)) = search.await {
+                    return Interruption::DiscardedConfiguration(height);
+                }
+                next_comparison_at = Instant::now() + COMPARISON_INTERVAL;
+            }
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+/// Returns the height of a known change of configuration that a chain recovery has replaced. Retired
+/// keys can forge a recovery, so more than `f` of the current stake must have it.
+async fn find_discarded_configuration(context: &Context) -> Option<Height> {
+    let known = context.client.get_known_configurations();
+    let find_replaced_height = async |endpoint: Endpoint| {
+        let (index, genesis) = (endpoint.validator, context.client.get_context().clone());
+        let configurations = SharedConfigurations::new(genesis);
+        configurations.fetch_from_endpoints(vec![endpoint]).await;
+        let chain = configurations.get_chain();
+        let mut pairs = known.get_proofs().iter().zip(chain.get_proofs().iter());
+        let (own, other) = pairs.find(|(own, other)| own.block.header != other.block.header)?;
+        (other.block.proof.votes.target.view == dalton_types::View::RECOVERY)
+            .then_some((index, own.block.header.height))
+    };
+    let endpoints = context.client.list_validator_endpoints().into_iter();
+    let mut searches = FuturesUnordered::from_iter(endpoints.map(find_replaced_height));
+    let (validators, mut indexes) = (&known.get_latest().validators, BTreeSet::new());
+    while let Some(result) = searches.next().await {
+        let Some((index, height)) = result else { continue };
+        indexes.insert(index);
+        if validators.sum_stake(indexes.iter().copied()) >= validators.get_witness_stake() {
+            return Some(height);
+        }
+    }
+    None
 }
 
 /// Returns the verified header of the first block after the child of `parent` that a validator holds.

@@ -260,3 +260,30 @@ async fn an_archive_node_stops_if_its_last_block_is_below_a_recovery_and_not_its
     fixture.start_archive(0);
     fixture.wait_for_discard_error().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_node_stops_if_a_recovery_has_discarded_its_configuration() {
+    // The registration of the archive is the discarded change.
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    fixture.start_archive(0);
+    fixture.lose_disks(0..VALIDATOR_COUNT).await;
+    let cluster = &mut fixture.cluster;
+    cluster.approve_and_install(0..4, &cluster.propose_from_reports(0..4));
+    cluster.start_nodes(0..VALIDATOR_COUNT).await;
+    fixture.wait_for_discard_error().await;
+}
+
+/// A kill leaves the store as it is at that moment.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the store lacks the followed block")]
+async fn known_issue_a_killed_archive_node_has_stored_each_block_that_it_followed() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    fixture.start_archive(0);
+    // A stall of the chain makes the node store one of them.
+    for _ in 0..10 {
+        let height = fixture.cluster.commit_transfers(1).await[0].1.block.header.height;
+        fixture.wait_for_archive(0, |status| status.followed_height >= height).await;
+        let tail = fixture.open_store(0).await.read_tail().await.unwrap();
+        assert!(tail.get_last_header().height >= height, "the store lacks the followed block");
+    }
+}
