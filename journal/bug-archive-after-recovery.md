@@ -18,9 +18,9 @@
 - A block before the end that the last index states reopens that window, and its commit replaces the index.
   Dating the recovery block later was rejected: a store that nobody passes to `--archive` would still conflict, and kept prepared blocks have their own times.
 - A stored configuration proof can be discarded too. While no source has the next block, the node compares its proofs with the validators', and exits if more than `f` stake has a recovery in its position.
-- Snapshots from the first approved height on are deleted. Whether a snapshot is due now follows from the store and not from memory, which also covers a wiped store.
+- Snapshots from the first approved height on are deleted. Whether a snapshot is due now follows from the store and not from memory, which also covers a store that was emptied under its node, as a second tester showed (`a_store_without_a_snapshot_gets_the_current_one`).
 
 **Tests.** In `cluster/archives/recovery.rs`: `a_running_archive_node_reports_...`, `a_restarted_archive_node_reports_...`, `an_archive_node_follows_a_recovery_whose_block_is_in_a_committed_window` and
 the two `an_archive_node_stops_if_...` on ancestry and configurations. In `tails.rs`: the last three.
 
-**Cost.** A new prefix in the store, and two listings per snapshot id.
+**Cost.** A new prefix in the store, and one listing of snapshots every 2 s.

@@ -19,6 +19,7 @@ use crate::{Archive, ArchiveError, Result, WindowNumber};
 
 /// A snapshot of a million accounts has 71 MB.
 const MAX_SNAPSHOT_BYTES: u64 = 16 << 30;
+const SNAPSHOT_PREFIXES: [&str; 2] = [SNAPSHOT_PREFIX, SNAPSHOT_MARKER_PREFIX];
 
 pub struct ArchivedSnapshot {
     /// An archived header whose `snapshot` field is the id of `bytes`.
@@ -41,15 +42,19 @@ impl Archive {
     /// They include those that were stored and are missing now.
     pub async fn list_snapshots(&self, heights: RangeInclusive<Height>) -> Result<Vec<Height>> {
         let last_height = self.get_max_snapshot_height().min(*heights.end());
-        self.list_stored_snapshots(*heights.start()..=last_height).await
+        self.list_snapshot_names(&SNAPSHOT_PREFIXES, *heights.start()..=last_height).await
     }
 
-    async fn list_stored_snapshots(&self, heights: RangeInclusive<Height>) -> Result<Vec<Height>> {
+    async fn list_snapshot_names(
+        &self,
+        prefixes: &[&str],
+        heights: RangeInclusive<Height>,
+    ) -> Result<Vec<Height>> {
         let mut found = Vec::new();
         for group in
             heights.start().0 / SNAPSHOT_GROUP_BLOCKS..=heights.end().0 / SNAPSHOT_GROUP_BLOCKS
         {
-            for prefix in [SNAPSHOT_PREFIX, SNAPSHOT_MARKER_PREFIX] {
+            for prefix in prefixes {
                 let paths = self.store.list_objects(&get_group_path(prefix, group));
                 let paths: Vec<_> = paths.try_collect().await?;
                 let stored = paths.iter().filter_map(parse_object_number).map(Height);
@@ -63,16 +68,25 @@ impl Archive {
 
     /// Returns the last of [`Self::list_snapshots`] at or below `max_height`.
     pub async fn find_snapshot(&self, max_height: Height) -> Result<Option<Height>> {
-        self.find_stored_snapshot(max_height.min(self.get_max_snapshot_height())).await
+        let max_height = max_height.min(self.get_max_snapshot_height());
+        self.find_snapshot_name(&SNAPSHOT_PREFIXES, max_height).await
     }
 
-    /// Like [`Self::find_snapshot`], including the snapshots whose header is not archived yet. It
-    /// lists every group of heights below `max_height` that has none.
+    /// Returns the last snapshot at or below `max_height` whose object exists, even if its header is
+    /// not archived yet. It lists every group of heights above that snapshot.
     pub async fn find_stored_snapshot(&self, max_height: Height) -> Result<Option<Height>> {
+        self.find_snapshot_name(&[SNAPSHOT_PREFIX], max_height).await
+    }
+
+    async fn find_snapshot_name(
+        &self,
+        prefixes: &[&str],
+        max_height: Height,
+    ) -> Result<Option<Height>> {
         for group in (0..=max_height.0 / SNAPSHOT_GROUP_BLOCKS).rev() {
             let start = Height(group * SNAPSHOT_GROUP_BLOCKS);
             let end = start.add_blocks(SNAPSHOT_GROUP_BLOCKS - 1).min(max_height);
-            if let Some(height) = self.list_stored_snapshots(start..=end).await?.pop() {
+            if let Some(height) = self.list_snapshot_names(prefixes, start..=end).await?.pop() {
                 return Ok(Some(height));
             }
         }

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use dalton_archive::Archive;
 use dalton_client::tls::{ClientTls, load_acceptor};
 use dalton_client::{Client, ClientConfig, files};
 use dalton_client_protocol::{
@@ -120,7 +121,15 @@ pub async fn diagnose_archive(
     let client_config =
         ClientConfig { lookup_timeout: STATUS_TIMEOUT, ..config.load_client_config()? };
     let roots = roots.or_else(|| client_config.tls.clone());
-    let address = match Client::new(context, client_config)?.list_archives().await {
+    let client = Client::new(context.clone(), client_config)?;
+    // As for the node, the store's proofs have the validators' current addresses. It may be new.
+    let open_archive =
+        async { Archive::open(config.store.open_store(&config.directory)?, context).await };
+    if let Ok(Ok(archive)) = timeout(STATUS_TIMEOUT, open_archive).await {
+        let _ =
+            client.share_configurations().append_proofs(archive.get_configurations().get_proofs());
+    }
+    let address = match client.list_archives().await {
         Ok(entries) => (entries.iter().find(|entry| entry.public_key == key))
             .map(|entry| entry.address.clone())
             .ok_or_else(|| format!("the ledger has no archive with the key {key}")),

@@ -183,8 +183,7 @@ async fn find_discarded_configuration(context: &Context) -> Option<Height> {
         let chain = configurations.get_chain();
         let mut pairs = known.get_proofs().iter().zip(chain.get_proofs().iter());
         let (own, other) = pairs.find(|(own, other)| own.block.header != other.block.header)?;
-        (other.block.proof.votes.target.view == dalton_types::View::RECOVERY)
-            .then_some((index, own.block.header.height))
+        other.is_recovery().then_some((index, own.block.header.height))
     };
     let endpoints = context.client.list_validator_endpoints().into_iter();
     let mut searches = FuturesUnordered::from_iter(endpoints.map(find_replaced_height));

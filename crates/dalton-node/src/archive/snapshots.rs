@@ -29,13 +29,9 @@ const MAX_DAMAGED_COUNT: usize = 1024;
 pub async fn store_snapshots(context: &Context) -> Infallible {
     let interval_blocks = context.config.snapshot_interval_blocks.into();
     let find_next_height = |last: Height| Height((last.0 + 1).next_multiple_of(interval_blocks));
-    let mut checked_id = None;
     loop {
         sleep(CHECK_INTERVAL).await;
         let id = context.state.lock().followed_header.snapshot;
-        if checked_id == Some(id) {
-            continue;
-        }
         let store_if_due = async {
             // The store decides, because a deletion or a chain recovery can remove its snapshots.
             let last_height = context.archive.find_stored_snapshot(id.height).await?;
@@ -45,7 +41,6 @@ pub async fn store_snapshots(context: &Context) -> Infallible {
                 copy_snapshot(context, endpoint.ok_or("no validator has an address")?, id).await?;
                 tracing::info!(height = %id.height, "archived a snapshot");
             }
-            checked_id = Some(id);
             Ok::<_, Box<dyn Error>>(())
         };
         context.record_result("archive a snapshot", store_if_due.await);

@@ -188,3 +188,45 @@ async fn validators_below_the_free_space_limit_register_archives_and_prune() {
         assert_eq!(result, Err(dalton_types::Refusal::Unavailable));
     }
 }
+
+#[tokio::test]
+async fn a_store_without_a_snapshot_gets_the_current_one() {
+    let mut fixture = Fixture::start(&["a"], 2000, false).await;
+    fixture.archives[0].config.snapshot_interval_blocks = u32::MAX;
+    fixture.start_archive(0);
+    for index in 0..2 {
+        let move_snapshots = async || {
+            let archive = fixture.open_store(0).await;
+            let height = archive.find_stored_snapshot(fixture.get_tip().await).await.unwrap();
+            let moved_path = fixture.get_path(&format!("snapshots-{index}"));
+            height.is_some() && fs::rename(fixture.get_path("a/snapshots"), moved_path).is_ok()
+        };
+        wait_until(move_snapshots).await;
+    }
+}
+
+#[tokio::test]
+async fn the_doctor_finds_the_validators_by_the_proofs_in_the_store() {
+    let mut fixture = Fixture::start(&["a"], 2000, false).await;
+    fixture.start_archive(0);
+    let cluster = &mut fixture.cluster;
+    let create_change = |(index, config): (u16, &dalton_node::NodeConfig)| {
+        let [peer, client] =
+            [config.peer_listen_address, config.client_listen_address].map(|it| it.to_string());
+        let addresses = dalton_types::ValidatorAddresses { peer, client };
+        ConfigurationChange::SetAddresses { index: dalton_types::ValidatorIndex(index), addresses }
+    };
+    let changes = (0..).zip(&cluster.configs).map(create_change).collect();
+    cluster.configurations.fetch_from_endpoints(cluster.list_running_endpoints()).await;
+    cluster.commit_update(&fixture.client, changes).await;
+    fixture.wait_for_copies(1).await;
+
+    let mut config = fixture.archives[0].config.clone();
+    let old_address = fixture.get_spare_address(0).to_string();
+    config.endpoints.iter_mut().for_each(|endpoint| endpoint.address = old_address.clone());
+    wait_until(async || {
+        let findings = dalton_node::diagnose_archive(&config, None).await.unwrap();
+        findings[0].severity == dalton_node::Severity::Ok
+    })
+    .await;
+}
