@@ -16,6 +16,9 @@
 //! ledger's skew limit would not protect it. The cap is removed only for a *fault*:
 //! a disagreement, proven in either way above, of over 42 ms plus twice the drift bound.
 //!
+//! Whatever widens or removes the cap, the clock stays in the source range of
+//! `clock/source_range.rs`.
+//!
 //! A *disciplined* source states an error bound within 20 ms. Only current hard intervals, which no
 //! change in a delay can falsify, widen or lift its cap.
 
@@ -30,6 +33,8 @@ use crate::survey::find_supported_bounds;
 pub(crate) const BASE_CAP: Nanoseconds = 25 * MILLISECOND;
 pub(crate) const MAX_SOURCE_ERROR: Nanoseconds =
     dalton_types::MAX_SOURCE_ERROR.as_nanos().cast_signed();
+/// The largest distance between two capped clocks with accurate sources.
+pub(crate) const MAX_HONEST_SPREAD: Nanoseconds = 2 * (MAX_SOURCE_ERROR + BASE_CAP);
 /// Covers the drift between the attestations and the block that makes them the drift start.
 const FAULT_MARGIN: Nanoseconds = 2 * MILLISECOND;
 
@@ -61,8 +66,12 @@ pub(crate) struct Cap {
     pub is_lifted: bool,
     /// Two honest sources disagree, at least by calibrated intervals.
     pub has_disagreement: bool,
+    /// Hard intervals prove it, so the caps of disciplined sources are lifted too.
+    pub has_hard_disagreement: bool,
     pub dispute: Dispute,
-    drift_bound: Nanoseconds,
+    /// The last hard intervals of more than `f` stake, reachable or not, disagree with the source.
+    pub has_earlier_dispute: bool,
+    pub drift_bound: Nanoseconds,
     /// An honest source is further off than drift can explain, so no cap applies.
     has_fault: bool,
     pub fault_dispute: Dispute,
@@ -140,7 +149,9 @@ impl Cap {
             }),
             is_lifted,
             has_disagreement,
+            has_hard_disagreement,
             dispute,
+            has_earlier_dispute: false,
             drift_bound,
             has_fault,
             fault_dispute,
@@ -148,7 +159,7 @@ impl Cap {
     }
 
     /// Returns the largest distance between a corrected clock and its source that drift can explain.
-    pub fn get_max_drift_correction(&self) -> Nanoseconds {
+    fn get_max_drift_correction(&self) -> Nanoseconds {
         get_fault_threshold(self.drift_bound) + BASE_CAP + self.drift_bound
     }
 
@@ -161,16 +172,20 @@ impl Cap {
         if self.has_fault {
             return Interval { lower: Nanoseconds::MIN, upper: Nanoseconds::MAX };
         }
-        let moves = self.proven_offsets.widen_by(BASE_CAP).shift_by(source_offset);
+        let moves = self.get_proven_moves(source_offset);
         if !self.is_lifted {
             return moves;
         }
         let moves = moves.widen_by(self.drift_bound);
-        let Interval { lower, upper } = self.proven_clock_offsets;
         match is_starting && source_offset.abs() <= self.get_max_drift_correction() {
             true => moves,
-            false => Interval { lower: moves.lower.min(lower), upper: moves.upper.max(upper) },
+            false => moves.unite_with(self.proven_clock_offsets),
         }
+    }
+
+    /// Returns the adjustments that the cap allows when it is not lifted.
+    pub fn get_proven_moves(&self, source_offset: Nanoseconds) -> Interval {
+        self.proven_offsets.widen_by(BASE_CAP).shift_by(source_offset)
     }
 }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use dalton_types::MonotonicTime;
 
-use crate::cap::MAX_SOURCE_ERROR;
+use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
 use crate::interval::{MILLISECOND, Nanoseconds};
-use crate::link::{MONOTONIC_DRIFT_DIVISOR, Measurement};
+use crate::link::{DRIFT_MARGIN, MONOTONIC_DRIFT_DIVISOR, Measurement};
 use crate::minimum_delays::MinimumDelays;
 use crate::source_record::SourceRecord;
 
@@ -33,7 +33,7 @@ struct Disagreement {
     /// The largest calibrated estimate of the offset, less the drift that is possible since then.
     peak_offset: Nanoseconds,
     updated_at: MonotonicTime,
-    /// [`Measurement::source_shift`] at the last proof.
+    /// [`Measurement::source_shift`] at the first proof.
     source_shift: Nanoseconds,
 }
 
@@ -41,6 +41,8 @@ struct Disagreement {
 pub(crate) struct DelayShifts {
     best: Option<BestCalibration>,
     disagreement: Option<Disagreement>,
+    /// [`Measurement::source_shift`] when both sources were last disciplined.
+    disciplined_source_shift: Option<Nanoseconds>,
 }
 
 impl DelayShifts {
@@ -52,11 +54,24 @@ impl DelayShifts {
         now: MonotonicTime,
     ) {
         if measurement.are_sources_disciplined() {
-            *self = Self::default();
+            *self = Self {
+                disciplined_source_shift: Some(measurement.source_shift),
+                ..Self::default()
+            };
         }
         if let Some(delays) = &mut record.minimum_delays {
             self.restore_delays(delays, measurement, now);
+            // A source that has since been adjusted, or may have been, could have stated a false bound.
+            let is_adjusted = (self.disciplined_source_shift)
+                .is_none_or(|shift| has_adjusted_source(shift, measurement));
+            if is_adjusted
+                && delays.narrow_bounds(measurement.source_bounds).get_proven_offset() != 0
+            {
+                *delays = delays.allow_symmetry();
+            }
         }
+        record.is_disagreeing =
+            proves_disagreement(record.narrow_bounds(measurement.source_bounds));
         self.disagreement = self.extend_disagreement(record, measurement, now);
         record.is_disagreeing = self.disagreement.is_some();
     }
@@ -90,18 +105,19 @@ impl DelayShifts {
         }
     }
 
-    /// A proven disagreement lasts until a source is adjusted, or the estimates stay within 40 ms.
+    /// A proven disagreement lasts until the estimates stay within 40 ms. A step or slew of either
+    /// source ends it, and then only a new proof counts.
     fn extend_disagreement(
         &self,
         record: &SourceRecord,
         measurement: &Measurement,
         now: MonotonicTime,
     ) -> Option<Disagreement> {
-        let previous = self.disagreement.filter(|previous| {
-            (measurement.source_shift - previous.source_shift).abs() <= MAX_SOURCE_ERROR
-        });
-        let source_shift =
-            if record.is_disagreeing { measurement.source_shift } else { previous?.source_shift };
+        let previous = self
+            .disagreement
+            .filter(|previous| !has_adjusted_source(previous.source_shift, measurement));
+        let source_shift = (previous.map(|previous| previous.source_shift))
+            .or(record.is_disagreeing.then_some(measurement.source_shift))?;
         let held_offset = previous.map_or(0, |previous| {
             let elapsed_ns = now.0.saturating_sub(previous.updated_at.0);
             previous.peak_offset - Nanoseconds::from(elapsed_ns / MONOTONIC_DRIFT_DIVISOR)
@@ -114,4 +130,10 @@ impl DelayShifts {
             source_shift,
         })
     }
+}
+
+/// Returns whether a source has stepped or slewed, or the peer has restarted, since a measurement
+/// with `source_shift`.
+fn has_adjusted_source(source_shift: Nanoseconds, measurement: &Measurement) -> bool {
+    (measurement.source_shift - source_shift).abs() > DRIFT_MARGIN
 }

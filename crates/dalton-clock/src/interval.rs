@@ -42,8 +42,13 @@ impl Interval {
         Self { lower: self.lower - margin, upper: self.upper + margin }
     }
 
+    /// Returns the smallest interval that contains both.
+    pub fn unite_with(self, other: Self) -> Self {
+        Self { lower: self.lower.min(other.lower), upper: self.upper.max(other.upper) }
+    }
+
     pub fn extend_to_zero(self) -> Self {
-        Self { lower: self.lower.min(0), upper: self.upper.max(0) }
+        self.unite_with(Self::from_point(0))
     }
 
     pub fn clamp_value(self, value: Nanoseconds) -> Nanoseconds {

@@ -22,7 +22,7 @@ const FRESHNESS_NS: u64 = 1_000_000_000;
 /// An echo of an older probe is ignored.
 const MAX_ECHO_AGE_NS: u64 = 6_000_000_000;
 /// Covers 200 ppm between the monotonic clocks, over the filter window and the oldest echo.
-const DRIFT_MARGIN: Nanoseconds = 2 * MILLISECOND;
+pub(crate) const DRIFT_MARGIN: Nanoseconds = 2 * MILLISECOND;
 
 /// Two monotonic clocks diverge by at most the elapsed time divided by this: 200 ppm.
 pub(crate) const MONOTONIC_DRIFT_DIVISOR: u64 = 5000;
@@ -64,6 +64,7 @@ pub(crate) struct ClockOffsets {
 pub(crate) struct Measurement {
     pub corrected_estimate: Nanoseconds,
     pub corrected_bounds: Interval,
+    pub source_estimate: Nanoseconds,
     pub source_bounds: Interval,
     /// The offset between the sources less that between the monotonic clocks. No delay changes it.
     pub source_shift: Nanoseconds,
@@ -96,6 +97,7 @@ impl Measurement {
         Self {
             corrected_estimate: bounds.get_midpoint(),
             corrected_bounds: bounds,
+            source_estimate: bounds.get_midpoint(),
             source_bounds: bounds,
             source_shift: 0,
             round_trip: bounds.get_width(),
@@ -323,6 +325,7 @@ impl Link {
         Some(Measurement {
             corrected_estimate: estimate + corrected_shift,
             corrected_bounds: hard_bounds.shift_by(corrected_shift),
+            source_estimate: estimate + source_shift,
             source_bounds: hard_bounds.shift_by(source_shift),
             source_shift,
             round_trip: bounds.get_width(),

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::cap::MAX_SOURCE_ERROR;
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
-use crate::link::Measurement;
+use crate::link::{DRIFT_MARGIN, Measurement};
 
 /// A smaller change in a delay or in the uncertainty is noise, and not worth a write.
 const MIN_CHANGE: Nanoseconds = MILLISECOND / 2;
@@ -91,6 +91,17 @@ impl MinimumDelays {
             uncertainty_ns: self.uncertainty_ns.saturating_add(added_uncertainty),
             ..self.apply_shift(decrease)
         }
+    }
+
+    /// Lowers a minimum that a symmetric path would contradict. Only the stated error bounds have
+    /// shown the path to be asymmetric, and a false bound gives the same measurement.
+    pub fn allow_symmetry(self) -> Self {
+        let max_delay_ns = (self.round_trip_ns / 2 - DRIFT_MARGIN as i64).max(0);
+        let [outbound_ns, inbound_ns] =
+            [self.outbound_ns, self.inbound_ns].map(|delay_ns| delay_ns.min(max_delay_ns));
+        let decrease_ns = (self.outbound_ns - outbound_ns).midpoint(self.inbound_ns - inbound_ns);
+        let uncertainty_ns = self.uncertainty_ns.saturating_add(decrease_ns);
+        Self { outbound_ns, inbound_ns, uncertainty_ns, ..self }
     }
 
     /// Allows for `shift` of delay that has moved from either direction to the other.

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use dalton_types::{Stake, ValidatorIndex, ValidatorSet};
 
+use crate::cap::MAX_HONEST_SPREAD;
 use crate::interval::{Interval, Nanoseconds};
 
 /// One validator's corrected clock minus this validator's.
@@ -30,6 +31,19 @@ impl Survey<'_> {
         self.sum_stake() >= self.validators.get_quorum_stake()
     }
 
+    /// Returns whether a quorum signs timestamps, but each such quorum includes a clock that is proven
+    /// further from this one than accurate sources allow.
+    pub fn is_split(&self) -> bool {
+        let has_quorum_within = |max_offset: Nanoseconds| {
+            let offsets = (self.offsets.iter()).filter(|it| {
+                it.is_synchronized && it.bounds.get_proven_offset().abs() <= max_offset
+            });
+            self.validators.sum_stake(offsets.map(|it| it.validator))
+                >= self.validators.get_quorum_stake()
+        };
+        has_quorum_within(Nanoseconds::MAX) && !has_quorum_within(MAX_HONEST_SPREAD)
+    }
+
     /// With a quorum, the median lies between two honest estimates.
     pub fn find_median(&self) -> Nanoseconds {
         let estimates = self.offsets.iter().map(|offset| (offset.validator, offset.estimate));
@@ -47,6 +61,16 @@ impl Survey<'_> {
     pub fn find_proven_offset(&self) -> Nanoseconds {
         let majority = self.validators.get_majority_stake();
         self.find_quantiles(majority, |offset| offset.bounds).map_or(0, Interval::get_proven_offset)
+    }
+
+    /// Returns the offset of the median of these validators that their hard bounds prove.
+    pub fn find_proven_median(&self) -> Nanoseconds {
+        let find_median = |get_bound: fn(Interval) -> Nanoseconds| {
+            let bounds = self.offsets.iter().map(|it| (it.validator, get_bound(it.bounds)));
+            self.validators.find_weighted_median(bounds).expect("a survey includes this validator")
+        };
+        Interval { lower: find_median(|it| it.lower), upper: find_median(|it| it.upper) }
+            .get_proven_offset()
     }
 
     /// Returns the midpoint of the estimates that are left after trimming `f` stake from each end.

@@ -4,6 +4,7 @@ mod accusations;
 mod alignment;
 mod persistence;
 mod reporting;
+mod source_range;
 mod source_steps;
 
 use std::cmp::Reverse;
@@ -42,6 +43,8 @@ const MAX_SLEW: Nanoseconds = 4 * MILLISECOND;
 /// An uncertain alignment waits for the missing validators, at most this long. It covers a redial
 /// interval and a handshake of 2.5 round trips on the longest link.
 const ALIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a common change of the sources, every clock that will step by itself does so in this time.
+const SPLIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A connected peer answers a probe within this time: a long round trip.
 const PROBE_REPLY_TIMEOUT: Duration = Duration::from_millis(400);
 /// Peers keep their connections through a shorter stop of the monotonic clock.
@@ -82,6 +85,15 @@ enum State {
 
 /// A validator's corrected clock.
 ///
+/// Four invariants hold in every state:
+///
+/// 1. Before its first alignment it follows its source (`follow_source`).
+/// 2. Only evidence about the sources as they are now lifts its cap (`DelayShifts::correct_record`).
+/// 3. It is within its unlifted cap or the range of the reachable sources (`restrict_to_source_range`).
+/// 4. Clocks that are too far apart for a quorum move to a common time (`Survey::is_split`).
+///
+/// These rules move it:
+///
 /// - **Alignment.** At start, after a pause and on regaining a quorum, the clock steps to the
 ///   weighted median of the estimates. It also does so if a majority's hard bounds prove it off.
 /// - **Peer term.** Once per second it slews toward the trimmed midpoint of the estimates, which
@@ -105,6 +117,10 @@ pub struct Clock {
     /// A stored correction that a step or a reboot has put in doubt. It is no estimate of the time,
     /// but a lifted cap lets the first alignment return to it.
     unverified_correction: Nanoseconds,
+    /// Source minus monotonic time at the start of the process.
+    initial_source_offset: Nanoseconds,
+    /// The stored correction, while it applies. Until the first alignment the clock is its source plus this.
+    provisional_correction: Nanoseconds,
     /// One element per validator. This validator's own is never fresh.
     links: Vec<Link>,
     sources: Vec<SourceRecord>,
@@ -117,8 +133,8 @@ pub struct Clock {
     last_quorum_at: MonotonicTime,
     /// As of that evaluation.
     is_ahead_of_quorum: bool,
-    /// Likewise. See [`Self::detect_ambiguous_step`].
-    has_ambiguous_step: bool,
+    /// Since when every evaluation has found the clocks split. See [`Survey::is_split`].
+    split_since: Option<MonotonicTime>,
     committed: CommittedClockState,
     /// The last attestation or step, or the start, because the previous process may have made one.
     attested_at: MonotonicTime,
@@ -157,6 +173,8 @@ impl Clock {
             session: now.source.0.cast_unsigned(),
             correction: Correction::from_offset(get_source_offset(now)),
             unverified_correction: 0,
+            initial_source_offset: get_source_offset(now),
+            provisional_correction: 0,
             links: vec![Link::default(); validator_count],
             sources: vec![SourceRecord::default(); validator_count],
             cap: Cap::default(),
@@ -164,7 +182,7 @@ impl Clock {
             has_stop_evidence: false,
             last_quorum_at: now.monotonic,
             is_ahead_of_quorum: false,
-            has_ambiguous_step: false,
+            split_since: None,
             committed: CommittedClockState {
                 time_ms: genesis_ms,
                 anchor: None,
@@ -224,7 +242,7 @@ impl Clock {
 
     /// Returns whether the validator may sign timestamps.
     pub fn is_synchronized(&self) -> bool {
-        self.is_aligned() && !self.has_ambiguous_step && !self.risks_conviction(self.last_update)
+        self.is_aligned() && !self.risks_conviction(self.last_update)
     }
 
     fn is_aligned(&self) -> bool {
@@ -261,7 +279,11 @@ impl Clock {
             may_be_attesting: self.may_be_attesting(now),
             corrected: CorrectedTime(saturate_to_i64(corrected)),
             is_synchronized: self.is_synchronized(),
-            source_dispute: cap.dispute,
+            source_dispute: if cap.has_earlier_dispute {
+                Dispute::ByHardIntervals
+            } else {
+                cap.dispute
+            },
             fault_dispute: cap.fault_dispute,
             needs_reply: link.is_some_and(|link| !link.is_fresh(now.monotonic)),
             echo: link.and_then(|link| link.echo),
@@ -314,6 +336,7 @@ impl Clock {
         let source_jump = self.source_slew.measure_jump(previous, now);
         self.has_left_cap &= source_jump.abs() <= MAX_SAMPLED_SOURCE_JUMP;
         let gap = now.monotonic.get_duration_since(previous.monotonic);
+        let has_followed_source = self.state == State::Starting && self.follow_source(now);
         let own = self.get_own_offsets(now);
         let cap_excess = own.source - own.corrected - BASE_CAP - MAX_SLEW;
         let has_broken_cap = source_jump > MILLISECOND && (1..=source_jump).contains(&cap_excess);
@@ -338,7 +361,7 @@ impl Clock {
             );
             let needs_redial = gap > MAX_UPDATE_GAP || source_jump > MAX_CONNECTED_STOP;
             self.start_session(if needs_redial { ALIGNMENT_TIMEOUT } else { PROBE_REPLY_TIMEOUT });
-            if has_paused || !self.is_aligned() {
+            if self.state != State::Starting && (has_paused || !self.is_aligned()) {
                 self.record_pause(source_jump, own);
             }
         }
@@ -352,7 +375,7 @@ impl Clock {
         let needs_probes = self.handle_stop_evidence(now) || needs_probes;
         let has_stepped = now.monotonic >= self.next_evaluation && self.evaluate_rules(now);
         self.track_accuracy(now);
-        ClockUpdate { has_stepped: has_stepped || follows_cap, needs_probes }
+        ClockUpdate { has_stepped: has_stepped || follows_cap || has_followed_source, needs_probes }
     }
 
     /// Pauses the clock if more than `f` stake shows that it has stopped, and returns whether it did.
@@ -389,13 +412,7 @@ impl Clock {
     fn record_pause(&mut self, source_jump: Nanoseconds, own: ClockOffsets) {
         let max_jump = own.source + BASE_CAP - own.corrected - self.get_source_jump();
         let source_jump = source_jump.min(max_jump).max(0);
-        self.state = match self.state {
-            State::Starting => {
-                self.correction = Correction::from_offset(own.corrected + source_jump);
-                State::Starting
-            }
-            _ => State::Paused { source_jump: self.get_source_jump() + source_jump },
-        };
+        self.state = State::Paused { source_jump: self.get_source_jump() + source_jump };
     }
 
     fn get_source_jump(&self) -> Nanoseconds {
@@ -428,6 +445,9 @@ impl Clock {
             .shift_by(shift);
         let allowed_moves = self.keep_proven_correction(allowed_moves, now);
 
+        self.split_since = survey.is_split().then(|| self.split_since.unwrap_or(now.monotonic));
+        let is_split = self.split_since.is_some_and(|since| now.monotonic >= since + SPLIT_TIMEOUT);
+
         if !survey.has_quorum() {
             self.max_alignment_deadline = None;
             self.run_holdover(&survey, allowed_moves.clamp_value(0), now);
@@ -435,19 +455,25 @@ impl Clock {
         }
         self.last_quorum_at = now.monotonic;
         let allowed_moves = self.defer_move_to_cap(allowed_moves, now);
+        let allowed_moves =
+            self.restrict_to_source_range(allowed_moves, &measurements, is_split, now);
         let has_stepped = if self.state == State::Tracking {
             self.correct_proven_skew(allowed_moves, now)
-                || self.track_peers(survey, allowed_moves, now)
+                || self.track_peers(survey, allowed_moves, is_split, now)
         } else {
             self.discount_refuted_jumps(&mut survey);
             self.align_clock(&survey, allowed_moves, now)
         };
-        self.detect_ambiguous_step(now);
         let step = self.get_own_offsets(now).corrected - own.corrected;
-        let confirming = (self.list_offsets(&measurements).into_iter())
-            .filter(|it| it.validator == self.index || step - it.bounds.upper <= MAX_QUORUM_LEAD);
-        self.is_ahead_of_quorum = context.validators.sum_stake(confirming.map(|it| it.validator))
-            < context.validators.get_quorum_stake();
+        // A provisional clock may rest on a stored correction, so only its source confirms a time.
+        let confirming = measurements.iter().filter(|(_, peer)| {
+            let source_upper = peer.source_bounds.upper + own.source - own.corrected;
+            step - peer.corrected_bounds.upper <= MAX_QUORUM_LEAD
+                && (peer.is_synchronized || step - source_upper <= MAX_QUORUM_LEAD)
+        });
+        let confirming = confirming.map(|&(peer, _)| peer).chain([self.index]);
+        self.is_ahead_of_quorum =
+            context.validators.sum_stake(confirming) < context.validators.get_quorum_stake();
         has_stepped
     }
 
@@ -456,11 +482,13 @@ impl Clock {
         &mut self,
         mut survey: Survey,
         allowed_moves: Interval,
+        is_split: bool,
         now: ClockReading,
     ) -> bool {
         survey.offsets.retain(|offset| offset.is_synchronized);
         let mut adjustment = self.compute_slew(&survey, now);
-        if survey.find_proven_offset().abs() > STEP_THRESHOLD {
+        let has_left_median = is_split && survey.find_proven_median().abs() > STEP_THRESHOLD;
+        if survey.find_proven_offset().abs() > STEP_THRESHOLD || has_left_median {
             adjustment = survey.find_median();
         }
         let adjustment = allowed_moves.clamp_value(adjustment);

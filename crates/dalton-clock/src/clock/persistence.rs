@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dalton_types::ClockReading;
 
-use super::{Clock, State, get_source_offset};
+use super::{Clock, MAX_SAMPLED_SOURCE_JUMP, State, get_source_offset};
 use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
 use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
 use crate::correction::Correction;
@@ -55,14 +55,29 @@ impl Clock {
                     link.restore_source_sample(bounds, age_ns, now.monotonic);
                 }
             }
-            // A repair moves the source by the whole correction, which a long downtime of drift can too.
-            if change > MAX_SOURCE_ERROR.max(Nanoseconds::from(state.correction_ns).abs() / 2) {
+            if may_be_repair(change, state.correction_ns.into()) {
                 self.unverified_correction = state.correction_ns.into();
                 return;
             }
         }
-        self.correction =
-            Correction::from_offset(source_offset + Nanoseconds::from(state.correction_ns));
+        self.provisional_correction = state.correction_ns.into();
+        self.correction = Correction::from_offset(source_offset + self.provisional_correction);
+    }
+
+    /// Keeps a clock that has never aligned at the time that a restart would give it, whichever way
+    /// the source steps or slews. Returns whether the clock went back.
+    pub(super) fn follow_source(&mut self, now: ClockReading) -> bool {
+        let own = self.get_own_offsets(now);
+        let change = (own.source - self.initial_source_offset).abs();
+        if self.provisional_correction != 0 && may_be_repair(change, self.provisional_correction) {
+            self.unverified_correction = std::mem::take(&mut self.provisional_correction);
+        }
+        let step = own.source + self.provisional_correction - own.corrected;
+        if step.abs() <= MAX_SAMPLED_SOURCE_JUMP {
+            return false;
+        }
+        self.correction = Correction::from_offset(own.corrected + step);
+        step < 0
     }
 
     /// Returns the calibration if it has changed enough to be persisted, at most once per second.
@@ -98,4 +113,9 @@ impl Clock {
         let exchanged_offsets = self.links.iter().map(|link| link.exchanged_source_offset);
         Some(Calibration::from_state(state, checkpoint, exchanged_offsets.collect()))
     }
+}
+
+/// A repair moves the source by the whole `correction`, which a long downtime of drift can too.
+fn may_be_repair(source_change: Nanoseconds, correction: Nanoseconds) -> bool {
+    source_change > MAX_SOURCE_ERROR.max(correction.abs() / 2)
 }

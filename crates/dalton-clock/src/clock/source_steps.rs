@@ -1,47 +1,18 @@
 //! Keeps a step of some sources, such as a leap second, out of the corrected clocks.
 
+use std::cmp::Reverse;
+
 use dalton_types::{ClockReading, ValidatorIndex};
 
 use super::{Clock, MAX_SOURCE_JUMP, State};
-use crate::cap::{BASE_CAP, MAX_SOURCE_ERROR};
+use crate::cap::{BASE_CAP, MAX_HONEST_SPREAD, MAX_SOURCE_ERROR};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds};
-use crate::probe::Dispute;
-use crate::survey::{PeerOffset, Survey, find_supported_bounds};
+use crate::survey::{PeerOffset, Survey};
 
-/// The largest distance between two capped clocks with accurate sources.
-const MAX_HONEST_SPREAD: Nanoseconds = 2 * (MAX_SOURCE_ERROR + BASE_CAP);
 /// A leap second, plus the cap and the errors of the sources.
-const MAX_LEAP_CORRECTION: Nanoseconds = 1100 * MILLISECOND;
+pub(super) const MAX_LEAP_CORRECTION: Nanoseconds = 1100 * MILLISECOND;
 
 impl Clock {
-    /// Stops the signing while the clock is far from its source, and the proof that the source is wrong
-    /// needs unreachable peers that it has left only since their last exchange. Their sources may have been
-    /// repaired like this one, so either time can be the true one. A leap second must not stop commits, and is exempt.
-    pub(super) fn detect_ambiguous_step(&mut self, now: ClockReading) {
-        let (validators, own) = (&self.context.validators, self.get_own_offsets(now));
-        let correction = own.corrected - own.source;
-        let is_proof = |offset: Nanoseconds| offset * correction.signum() > 2 * MAX_SOURCE_ERROR;
-        let witnesses = (self.iter_source_bounds(now))
-            .filter_map(|(peer, bounds)| is_proof(bounds.get_proven_offset()).then_some(peer));
-        let measured_stake = validators.sum_stake(witnesses.clone().filter(|peer| {
-            let link = &self.links[peer.to_usize()];
-            link.is_fresh(now.monotonic) || is_proof(link.exchanged_source_offset)
-        }));
-        let total_stake = validators.sum_stake(witnesses);
-        let is_ambiguous = correction.abs()
-            > MAX_LEAP_CORRECTION.max(self.cap.get_max_drift_correction())
-            && measured_stake < validators.get_witness_stake()
-            && total_stake >= validators.get_witness_stake();
-        if is_ambiguous && !self.has_ambiguous_step {
-            tracing::warn!(
-                correction_ns = correction,
-                "signing no timestamp, because the reachable validators cannot tell a repair of this \
-                 source clock from a fault; start the missing validators or correct the wrong sources"
-            );
-        }
-        self.has_ambiguous_step = is_ambiguous;
-    }
-
     /// Bounds each peer's source minus this validator's by its last measurement, fresh or not.
     pub(super) fn iter_source_bounds(
         &self,
@@ -53,29 +24,40 @@ impl Clock {
         })
     }
 
-    /// Lets a clock stay outside of its cap while the last measurements of more than `f` stake show
+    /// Lets a clock stay outside of its cap as far as the last measurements of more than `f` stake show
     /// disagreeing sources on that side, so that the failure of such a peer forces no step. The clock
     /// can then move only toward its source.
+    ///
+    /// An unreachable peer that agreed with this source at their last exchange may have been repaired
+    /// like it, so that peer supports no more than a leap second.
     pub(super) fn defer_move_to_cap(
         &mut self,
         allowed_moves: Interval,
         now: ClockReading,
     ) -> Interval {
-        let cap_move = allowed_moves.clamp_value(0);
-        if cap_move == 0 {
+        let (validators, own) = (&self.context.validators, self.get_own_offsets(now));
+        if self.cap.get_proven_moves(own.source - own.corrected).clamp_value(0) == 0 {
             return allowed_moves;
         }
-        let (validators, bounds) = (&self.context.validators, self.iter_source_bounds(now));
-        let Interval { lower: ahead, upper: behind } =
-            find_supported_bounds(validators, bounds, validators.get_witness_stake())
-                .unwrap_or_default();
-        let disagreement = if cap_move < 0 { ahead } else { -behind };
-        if disagreement <= 2 * MAX_SOURCE_ERROR {
+        let correction = own.corrected - own.source;
+        let is_proof = |offset: Nanoseconds| offset * correction.signum() > 2 * MAX_SOURCE_ERROR;
+        let witnesses = self.iter_source_bounds(now).filter_map(|(peer, bounds)| {
+            let link = &self.links[peer.to_usize()];
+            let is_witness = is_proof(bounds.get_proven_offset())
+                && (correction.abs() <= MAX_LEAP_CORRECTION
+                    || link.is_fresh(now.monotonic)
+                    || is_proof(link.exchanged_source_offset));
+            is_witness.then_some((peer, Reverse(bounds.lower.abs().max(bounds.upper.abs()))))
+        });
+        let Some(Reverse(max_distance)) =
+            validators.find_weighted_quantile(witnesses, validators.get_witness_stake())
+        else {
             return allowed_moves;
-        }
+        };
         // A peer that restarts has no measurement of the unreachable ones, and relies on this.
-        self.cap.dispute = Dispute::ByHardIntervals;
-        allowed_moves.extend_to_zero()
+        self.cap.has_earlier_dispute = true;
+        let supported = Interval::from_point(-correction).widen_by(max_distance + BASE_CAP);
+        allowed_moves.unite_with(Interval::from_point(supported.get_proven_offset()))
     }
 
     /// A paused validator adds its source's jump to its time, because its monotonic clock may have

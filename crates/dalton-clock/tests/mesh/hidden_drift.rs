@@ -44,13 +44,13 @@ fn drift_that_byzantine_validators_hide_convicts_nobody() {
 /// Validator 0 and the Byzantine ones pull the cluster back by 1 ms per second, so the anchor
 /// stays positive. Validator 1 has a lifted cap, applies that anchor, and is pulled by nobody.
 #[test]
-fn anchor_does_not_move_a_clock_with_a_lifted_cap_beyond_the_drift_bound() {
+fn anchor_does_not_move_a_clock_with_a_lifted_cap_beyond_the_source_range() {
     let mut mesh = start_partitioned_mesh(2, [-50, 50, 0], false);
     mesh.run_for(2 * HOUR);
     assert!(mesh.get_clock(1).is_cap_lifted());
-    // Its source is 363 ms ahead, and its cap is 25 ms + 363 ms.
+    // Its source is 363 ms ahead, and no source is further ahead.
     let error_ms = mesh.machines[1].read_error_ns(mesh.now_ns) / MILLISECOND;
-    assert!((700..=752).contains(&error_ms), "{error_ms} ms");
+    assert!((380..=389).contains(&error_ms), "{error_ms} ms");
     assert_eq!(mesh.count_penalized_honest(), 0);
 }
 

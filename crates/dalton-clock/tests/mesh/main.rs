@@ -12,6 +12,8 @@ mod machine;
 mod measurements;
 mod mixed_faults;
 mod network;
+mod repairs;
 mod simulation;
 mod source_changes;
+mod source_histories;
 mod startup;

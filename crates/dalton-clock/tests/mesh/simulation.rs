@@ -124,6 +124,17 @@ impl Mesh {
         honest.all(|machine| machine.clock.as_ref().is_none_or(Clock::is_synchronized))
     }
 
+    /// Counts the Byzantine validators, which sign at will.
+    pub fn has_signing_quorum(&self) -> bool {
+        let validators = &self.chain.context.validators;
+        let signers = validators.iter_indexes().filter(|index| {
+            let machine = &self.machines[index.to_usize()];
+            machine.behavior != Behavior::Honest
+                || machine.clock.as_ref().is_some_and(Clock::is_synchronized)
+        });
+        validators.sum_stake(signers) >= validators.get_quorum_stake()
+    }
+
     /// Returns the validators that have ever been penalized.
     pub fn list_penalized(&self) -> Vec<usize> {
         let standings = self.ledger.list_standings();

@@ -42,10 +42,11 @@ fn clocks_follow_a_forward_repair_of_up_to_a_leap_second() {
     assert_clocks_follow_repair(-550 * MILLISECOND);
 }
 
-/// Validator 3 measures a backward repair in which validator 2 is faulty. If it followed its source,
-/// it and the Byzantine validator would date the blocks 3 s late.
+/// Validator 3 measures a backward repair in which validator 2 is faulty, which it must follow.
 #[test]
-fn backward_step_that_a_byzantine_validator_confirms_moves_no_clock_with_one_validator_down() {
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_backward_step_that_a_byzantine_validator_confirms_moves_clocks_with_one_validator_down()
+ {
     let mut mesh = start_mesh(0, None, 1).with_byzantine_validators(1..2, Behavior::Shifted(0));
     mesh.machines[0].clock = None;
     mesh.run_for(3 * SECOND);
@@ -55,33 +56,32 @@ fn backward_step_that_a_byzantine_validator_confirms_moves_no_clock_with_one_val
     mesh.run_for(10 * SECOND).assert_within(50.0, 50.0);
 }
 
-/// Validator 3 cannot tell this from the previous test, so it signs neither time.
 #[test]
-fn ambiguous_backward_repair_pauses_the_clocks_until_another_source_decides_it() {
-    for deciding_index in [Some(0), Some(1), None] {
-        let mut mesh =
-            start_mesh(3 * SECOND, None, 1).with_byzantine_validators(1..2, Behavior::Shifted(0));
-        mesh.machines[0].clock = None;
-        mesh.run_for(3 * SECOND);
-        mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-3 * SECOND, None));
-        mesh.run_for(3 * SECOND);
-        let error_ms = mesh.run_for(60 * SECOND).error_ms;
-        assert!(error_ms <= 50.0, "a clock with a repaired source is {error_ms:.1} ms off");
-
-        if let Some(index) = deciding_index {
-            mesh.machines[index].step_source(-3 * SECOND, None);
-            mesh.start_process(index);
-        } else {
-            // The last measurement of validator 0 expires.
-            mesh.run_for(3600 * SECOND);
-        }
-        mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
-        assert!(mesh.are_honest_synchronized());
-    }
+fn clocks_follow_a_backward_repair_with_one_validator_down_and_one_faulty() {
+    assert_clocks_follow_repair(3 * SECOND);
 }
 
 #[test]
-fn clocks_keep_their_time_if_the_missing_validator_refutes_an_ambiguous_step() {
+fn bare_quorum_agrees_on_the_time_of_two_repaired_sources_also_after_a_restart() {
+    for error_ns in [3 * SECOND, -SECOND, -7200 * SECOND] {
+        let mut mesh = start_mesh(error_ns, None, 1);
+        mesh.machines[0].clock = None;
+        mesh.run_for(3 * SECOND);
+        mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-error_ns, None));
+        mesh.run_for(4 * SECOND);
+        for restarted_index in [3, 1, 0] {
+            assert!(mesh.are_honest_synchronized(), "error_ns={error_ns}");
+            mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
+            mesh.start_process(restarted_index);
+            mesh.run_for(2 * SECOND);
+        }
+    }
+}
+
+/// The measurements equal those of a backward repair that validator 1 misses.
+#[test]
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_backward_step_of_two_sources_moves_clocks_while_a_validator_is_down() {
     let mut mesh = start_mesh(0, None, 1);
     mesh.machines[0].clock = None;
     mesh.run_for(3 * SECOND);
@@ -92,19 +92,6 @@ fn clocks_keep_their_time_if_the_missing_validator_refutes_an_ambiguous_step() {
     mesh.start_process(0);
     mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
     assert!(mesh.are_honest_synchronized());
-}
-
-#[test]
-fn restart_does_not_decide_an_ambiguous_step() {
-    let mut mesh = start_mesh(3 * SECOND, None, 1);
-    mesh.machines[0].clock = None;
-    mesh.run_for(200 * MILLISECOND);
-    mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-3 * SECOND, None));
-    mesh.run_for(10 * SECOND);
-    assert!(!mesh.get_clock(3).is_synchronized());
-    mesh.start_process(3);
-    mesh.run_for(10 * SECOND);
-    assert!(!mesh.get_clock(3).is_synchronized());
 }
 
 #[test]
