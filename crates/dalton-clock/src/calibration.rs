@@ -1,7 +1,7 @@
 //! The stored form of what a clock knows about the source clocks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{ClockReading, Digest, ValidatorIndex};
+use dalton_types::{ClockReading, Digest, SourceTime, ValidatorIndex};
 
 use crate::cap::MAX_SOURCE_ERROR;
 use crate::interval::{Interval, Nanoseconds, saturate_to_i64};
@@ -21,6 +21,16 @@ enum VersionedState {
     V3(CalibrationState, SourceCheckpoint) = 3,
     /// Adds each link's `exchanged_source_offset`.
     V4(CalibrationState, SourceCheckpoint, Vec<Nanoseconds>) = 4,
+    /// Adds each link's last calibrated interval.
+    V5(CalibrationState, SourceCheckpoint, Vec<Nanoseconds>, Vec<Option<StoredInterval>>) = 5,
+}
+
+/// Calibrated bounds on a peer's source minus this validator's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredInterval {
+    pub bounds_ns: [i64; 2],
+    /// By the source, because no other clock outlasts a reboot.
+    pub measured_at: SourceTime,
 }
 
 /// The source clocks when a calibration was taken.
@@ -89,24 +99,33 @@ impl Calibration {
         state: CalibrationState,
         checkpoint: SourceCheckpoint,
         exchanged_offsets: Vec<Nanoseconds>,
+        intervals: Vec<Option<StoredInterval>>,
     ) -> Self {
-        Self(VersionedState::V4(state, checkpoint, exchanged_offsets))
+        Self(VersionedState::V5(state, checkpoint, exchanged_offsets, intervals))
     }
 
     /// Returns `None` for the versions before 3.
     pub(crate) fn get_checkpoint(&self) -> Option<&SourceCheckpoint> {
         match &self.0 {
             VersionedState::V1(_) | VersionedState::V2(_) => None,
-            VersionedState::V3(_, checkpoint) | VersionedState::V4(_, checkpoint, _) => {
-                Some(checkpoint)
-            }
+            VersionedState::V3(_, checkpoint)
+            | VersionedState::V4(_, checkpoint, _)
+            | VersionedState::V5(_, checkpoint, ..) => Some(checkpoint),
         }
     }
 
     /// Returns `None` for the versions before 4.
     pub(crate) fn get_exchanged_offset(&self, peer: ValidatorIndex) -> Option<Nanoseconds> {
-        let VersionedState::V4(_, _, offsets) = &self.0 else { return None };
+        let (VersionedState::V4(_, _, offsets) | VersionedState::V5(_, _, offsets, _)) = &self.0
+        else {
+            return None;
+        };
         offsets.get(peer.to_usize()).copied()
+    }
+
+    /// Returns one element per validator, or none for the versions before 5.
+    pub(crate) fn get_intervals(&self) -> &[Option<StoredInterval>] {
+        if let VersionedState::V5(.., intervals) = &self.0 { intervals } else { &[] }
     }
 
     pub(crate) fn into_state(self) -> CalibrationState {
@@ -117,7 +136,8 @@ impl Calibration {
             }
             VersionedState::V2(state)
             | VersionedState::V3(state, _)
-            | VersionedState::V4(state, ..) => state,
+            | VersionedState::V4(state, ..)
+            | VersionedState::V5(state, ..) => state,
         }
     }
 }

@@ -134,6 +134,6 @@ impl DelayShifts {
 
 /// Returns whether a source has stepped or slewed, or the peer has restarted, since a measurement
 /// with `source_shift`.
-fn has_adjusted_source(source_shift: Nanoseconds, measurement: &Measurement) -> bool {
+pub(crate) fn has_adjusted_source(source_shift: Nanoseconds, measurement: &Measurement) -> bool {
     (measurement.source_shift - source_shift).abs() > DRIFT_MARGIN
 }

@@ -8,6 +8,7 @@ mod cap;
 mod clock;
 mod correction;
 mod delay_shifts;
+mod gap_check;
 mod interval;
 mod link;
 mod minimum_delays;

@@ -12,6 +12,7 @@ use dalton_types::MonotonicTime;
 
 use crate::cap::MAX_SOURCE_ERROR;
 use crate::delay_shifts::DelayShifts;
+use crate::gap_check::GapCheck;
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
 use crate::probe::{Dispute, Echo, Probe};
 
@@ -34,17 +35,17 @@ const MAX_COMPARISON_AGE_NS: u64 = 10_000_000_000;
 /// A shorter stop of the monotonic clock would not justify a step.
 const MIN_PROVEN_STOP: Nanoseconds = 25 * MILLISECOND;
 
-/// Bounds on one of a peer's clocks minus this validator's monotonic clock.
+/// Bounds on one of a peer's clocks minus one of this validator's.
 #[derive(Clone, Copy, Debug)]
-struct Sample {
-    bounds: Interval,
+pub(crate) struct Sample {
+    pub bounds: Interval,
     /// On the monotonic clock. It is negative if an earlier process took the sample.
-    taken_at: Nanoseconds,
+    pub taken_at: Nanoseconds,
 }
 
 impl Sample {
     /// Widens the bounds by the drift until `now`. Returns `None` if they are over `max_age_ns` old.
-    fn extrapolate_bounds(self, now: MonotonicTime, max_age_ns: u64) -> Option<Interval> {
+    pub fn extrapolate_bounds(self, now: MonotonicTime, max_age_ns: u64) -> Option<Interval> {
         let age_ns = u64::try_from((Nanoseconds::from(now.0) - self.taken_at).max(0)).ok()?;
         let margin = DRIFT_MARGIN + Nanoseconds::from(age_ns / MONOTONIC_DRIFT_DIVISOR);
         (age_ns <= max_age_ns).then(|| self.bounds.widen_by(margin))
@@ -116,6 +117,7 @@ pub(crate) struct Link {
     /// What the next probe to the peer echoes.
     pub echo: Option<Echo>,
     pub delay_shifts: DelayShifts,
+    pub gap_check: GapCheck,
     /// Set from a connection until its first valid exchange.
     pub connected_at: Option<MonotonicTime>,
     /// An upper bound on the end of the path's last outage.

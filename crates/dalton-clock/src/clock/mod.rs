@@ -88,7 +88,7 @@ enum State {
 /// Four invariants hold in every state:
 ///
 /// 1. Before its first alignment it follows its source (`follow_source`).
-/// 2. Only evidence about the sources as they are now lifts its cap (`DelayShifts::correct_record`).
+/// 2. Only evidence about the sources as they are now lifts its cap (`DelayShifts` and `GapCheck`).
 /// 3. It is within its unlifted cap or the range of the reachable sources (`restrict_to_source_range`).
 /// 4. Clocks that are too far apart for a quorum move to a common time (`Survey::is_split`).
 ///
@@ -538,6 +538,11 @@ impl Clock {
             let (record, link) =
                 (&mut self.sources[peer.to_usize()], &mut self.links[peer.to_usize()]);
             record.record_measurement(measurement, now.source);
+            let bounds = record.narrow_bounds(measurement.source_bounds);
+            if link.gap_check.detect_shift(bounds, measurement, link.reachable_since, now.monotonic)
+            {
+                (record.minimum_delays, link.delay_shifts) = Default::default();
+            }
             link.delay_shifts.correct_record(record, measurement, now.monotonic);
         }
         if self.state != State::Tracking && was_disputed && !self.is_source_disputed() {

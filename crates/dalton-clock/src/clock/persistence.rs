@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
-use dalton_types::ClockReading;
+use dalton_types::{ClockReading, SourceTime};
 
 use super::{Clock, MAX_SAMPLED_SOURCE_JUMP, State, get_source_offset};
-use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
+use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint, StoredInterval};
 use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
 use crate::correction::Correction;
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
+use crate::link::Sample;
 
 /// A step of the source invalidates the stored correction, so the new one must be stored soon.
 pub(super) const MIN_CALIBRATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A smaller change of the correction or of the source is not worth a write.
 const MIN_CALIBRATION_CHANGE: Nanoseconds = 5 * MILLISECOND;
-/// Stored disagreements widen and expire with age, so they are rewritten at this interval.
-const DISAGREEMENT_REFRESH_NS: u64 = 60_000_000_000;
+/// Stored intervals widen and expire with age, so they are rewritten at this interval.
+const REFRESH_INTERVAL_NS: u64 = 60_000_000_000;
 /// The uptime is raw oscillator time, so a disciplined source moves against it by up to the elapsed
 /// time divided by this: 100 ppm.
 const OSCILLATOR_DRIFT_DIVISOR: u64 = 10_000;
@@ -34,6 +35,13 @@ impl Clock {
         }
         self.sources = state.sources;
         let source_offset = get_source_offset(now);
+        for (link, interval) in self.links.iter_mut().zip(calibration.get_intervals()) {
+            link.gap_check.sample =
+                interval.map(|StoredInterval { bounds_ns: [lower, upper], measured_at }| Sample {
+                    bounds: Interval { lower: lower.into(), upper: upper.into() },
+                    taken_at: Nanoseconds::from(measured_at.0.min(now.source.0)) - source_offset,
+                });
+        }
         if let Some(checkpoint) = checkpoint {
             let change = checkpoint.measure_source_change(now);
             let age_ns = now.uptime_ns.saturating_sub(checkpoint.uptime_ns);
@@ -99,7 +107,7 @@ impl Clock {
                 && stored.sources == self.sources
                 && change.abs().max(previous.measure_source_change(now)) < MIN_CALIBRATION_CHANGE
                 && previous.iter_disagreeing_peers().eq(checkpoint.iter_disagreeing_peers())
-                && (checkpoint.disagreements.is_empty() || age_ns < DISAGREEMENT_REFRESH_NS)
+                && age_ns < REFRESH_INTERVAL_NS
         });
         if is_stored {
             return None;
@@ -111,7 +119,18 @@ impl Clock {
         };
         self.stored_calibration = Some((state.clone(), checkpoint.clone()));
         let exchanged_offsets = self.links.iter().map(|link| link.exchanged_source_offset);
-        Some(Calibration::from_state(state, checkpoint, exchanged_offsets.collect()))
+        let intervals = self.links.iter().map(|link| {
+            link.gap_check.sample.map(|Sample { bounds, taken_at }| StoredInterval {
+                bounds_ns: [bounds.lower, bounds.upper].map(saturate_to_i64),
+                measured_at: SourceTime(saturate_to_i64(taken_at + own.source)),
+            })
+        });
+        Some(Calibration::from_state(
+            state,
+            checkpoint,
+            exchanged_offsets.collect(),
+            intervals.collect(),
+        ))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Every honest clock stays within 45 ms of the reference while the honest sources are within 20 ms.
 
 use crate::faults::add_one_way_delay;
-use crate::machine::{Behavior, MILLISECOND, SECOND};
+use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
 use crate::simulation::Mesh;
 
 /// The Byzantine validators claim every disagreement, so one honest witness would lift a cap.
@@ -105,6 +105,39 @@ fn known_issue_asymmetry_that_shifts_faster_than_drift_moves_an_undisciplined_cl
     }
     let error_ms = mesh.run_for(27 * SECOND).error_ms;
     assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
+}
+
+/// The round trip between two regions stays at 320 ms, and the chain is a month old.
+#[test]
+fn asymmetry_that_shifts_during_a_restart_or_an_outage_lifts_no_cap() {
+    for (restarted_indexes, has_rebooted) in
+        [(0..7, false), (0..7, true), (0..3, true), (0..0, false)]
+    {
+        let set_delays = |mesh: &mut Mesh, shift_ms: i64| {
+            mesh.network.change_paths(|sender, recipient, path| {
+                let direction = i64::from(recipient < 3) - i64::from(sender < 3);
+                path.delay_ns = (direction.abs() * 160 + direction * shift_ms) * MILLISECOND;
+                path.is_connected = true;
+            });
+        };
+        let mut mesh = Mesh::new(&[1; 7], 1).with_sources(1, 0);
+        mesh.machines.iter_mut().for_each(|machine| machine.stated_error_ns = Some(16 * SECOND));
+        set_delays(&mut mesh, 0);
+        let mut mesh = mesh.start_all();
+        mesh.run_for(5 * SECOND);
+        mesh.now_ns += 720 * HOUR;
+        mesh.run_for(600 * SECOND);
+        mesh.network.change_paths(|_, _, path| path.is_connected = false);
+        mesh.run_for(5 * SECOND);
+        set_delays(&mut mesh, 158);
+        for index in restarted_indexes {
+            if has_rebooted {
+                mesh.machines[index].reset_uptime(mesh.now_ns);
+            }
+            mesh.start_process(index);
+        }
+        assert_capped_for(&mut mesh, 120 * SECOND);
+    }
 }
 
 #[test]

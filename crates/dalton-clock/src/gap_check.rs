@@ -1,0 +1,54 @@
+//! Checks a link's calibration after an outage or a restart.
+//!
+//! While nobody measures a link, delay can move from one direction to the other. The round trip does
+//! not show that, and the calibrated interval would take it for an offset between the sources. So after
+//! such a gap a calibration may prove only what it did before, plus the drift that is possible meanwhile.
+
+use std::time::Duration;
+
+use dalton_types::MonotonicTime;
+
+use crate::delay_shifts::has_adjusted_source;
+use crate::interval::{Interval, Nanoseconds};
+use crate::link::{Measurement, Sample};
+
+/// The first samples after a gap may have queued, and are then too wide to show a shift.
+const CHECK_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct GapCheck {
+    /// The last calibrated interval that needed no check.
+    pub sample: Option<Sample>,
+    /// The link's `reachable_since` at the previous measurement.
+    reachable_since: Option<MonotonicTime>,
+    /// The end of the running check, and [`Measurement::source_shift`] at its start.
+    check: Option<(MonotonicTime, Nanoseconds)>,
+}
+
+impl GapCheck {
+    /// Returns whether `calibrated_bounds` proves an offset that the time before the last gap does not explain.
+    pub fn detect_shift(
+        &mut self,
+        calibrated_bounds: Interval,
+        measurement: &Measurement,
+        reachable_since: MonotonicTime,
+        now: MonotonicTime,
+    ) -> bool {
+        if self.reachable_since.replace(reachable_since) != Some(reachable_since) {
+            self.check = self.sample.map(|_| (now + CHECK_DURATION, measurement.source_shift));
+        }
+        // Disciplined sources calibrate the link anew, and an adjustment is no shift.
+        self.check.take_if(|&mut (end, source_shift)| {
+            now >= end
+                || measurement.are_sources_disciplined()
+                || has_adjusted_source(source_shift, measurement)
+        });
+        if self.check.is_none() {
+            self.sample = Some(Sample { bounds: calibrated_bounds, taken_at: now.0.into() });
+            return false;
+        }
+        let offset = calibrated_bounds.get_proven_offset();
+        let earlier_bounds = self.sample.and_then(|it| it.extrapolate_bounds(now, u64::MAX));
+        earlier_bounds.is_some_and(|bounds| bounds.extend_to_zero().clamp_value(offset) != offset)
+    }
+}
