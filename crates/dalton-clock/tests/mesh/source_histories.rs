@@ -334,9 +334,9 @@ fn check_unrepaired_history(seed: u64) -> Result<(), String> {
     Ok(())
 }
 
-/// Checks the seeds in `HISTORY_SEEDS`, which has the form `FIRST..END`, or else the first 300.
+/// Checks the seeds in `HISTORY_SEEDS`, which has the form `FIRST..END`, or else the first 1,000.
 fn assert_seeds_pass(check_seed: fn(u64) -> Result<(), String>) {
-    let seeds = std::env::var("HISTORY_SEEDS").unwrap_or_else(|_| "0..300".to_owned());
+    let seeds = std::env::var("HISTORY_SEEDS").unwrap_or_else(|_| "0..1000".to_owned());
     let (first, end) = seeds.split_once("..").expect("HISTORY_SEEDS must be FIRST..END");
     let (next_seed, end) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
     let failures = Mutex::new(Vec::new());
