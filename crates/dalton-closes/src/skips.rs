@@ -115,7 +115,14 @@ impl SkipTable {
             })
         });
         let list = SkipList { skips, pin };
-        if list.pin != own.pin || list.skips.iter().any(|skip| !own.skips.contains(skip)) {
+        // After a backward step of the clock, peers must stop counting it absent at future closes.
+        let is_withdrawn = |skip: &Skip| {
+            skip.closes.last_ms > env.now.to_timestamp() && !list.skips.contains(skip)
+        };
+        if list.pin != own.pin
+            || list.skips.iter().any(|skip| !own.skips.contains(skip))
+            || own.skips.iter().any(is_withdrawn)
+        {
             env.outbox.broadcast_message(Message::Close(CloseMessage::Skips(list.clone())));
             env.timers.schedule(Timer::Propose, env.now.monotonic);
         }
@@ -177,6 +184,18 @@ mod tests {
             assert_eq!(harness.take_messages(), [(None, expected)]);
             voter.skip_closes(&[get_time(750)]);
         }
+    }
+
+    #[test]
+    fn skips_of_future_closes_are_withdrawn_after_a_backward_step() {
+        let (mut harness, mut table) = (Harness::new(4), SkipTable::default());
+        let mut voter = create_voter(&harness, &[150, 9000]);
+        table.update_own_list(&mut harness.env, &harness.chain, &voter);
+        harness.take_messages();
+        voter.discard_votes_after(get_time(200));
+        table.update_own_list(&mut harness.env, &harness.chain, &voter);
+        let expected = Message::Close(CloseMessage::Skips(SkipList::default()));
+        assert_eq!(harness.take_messages(), [(None, expected)]);
     }
 
     #[test]
