@@ -247,7 +247,7 @@ impl History {
     fn count_honest_penalties(&self) -> u64 {
         let standings = self.mesh.ledger.list_standings().into_iter().zip(&self.mesh.machines);
         let honest = standings.filter(|(_, machine)| machine.behavior == Behavior::Honest);
-        honest.map(|(standing, _)| u64::from(standing.penalty_count)).sum()
+        honest.map(|(standing, _)| standing.penalty_count).sum()
     }
 
     /// Returns the largest result of `measure_ms` over the 20 s after the convergence timeout, in
