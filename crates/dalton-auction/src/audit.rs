@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use dalton_sealing::{SealedBid, verify_opening_key};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionSummary, BidAward, BidContent, BidOutcome, BidRevocation,
-    BidderSettlement, BlockEntry, ChainId, EventStatus, Operation, PublicKey, SealedAuction,
-    TermsError, Timestamp, Transaction, TransactionId, TransactionResult,
+    BidderSettlement, BlockEntry, ChainId, EventStatus, Operation, PublicKey, RulesVersion,
+    SealedAuction, TermsError, Timestamp, Transaction, TransactionId, TransactionResult,
 };
 
 use crate::checks::{FinalBid, open_contents};
@@ -46,8 +46,14 @@ pub enum AuditError {
     ForeignTransaction(TransactionId),
     #[error("the content of transaction {0} is missing")]
     MissingTransaction(TransactionId),
-    #[error("the {found} events do not give the events_hash of the auction's {expected} events")]
+    #[error(
+        "the {found} events and the revocations do not give the events_hash of the auction's {expected} events"
+    )]
     IncompleteBook { found: u64, expected: u64 },
+    #[error(
+        "the events and revocations leave {found} bids, but the auction's bid_count is {expected}"
+    )]
+    WrongBidCount { found: usize, expected: u32 },
     #[error("transaction {id} has result {result:?}, but the rules give status {status:?}")]
     WrongTransactionResult { id: TransactionId, result: TransactionResult, status: EventStatus },
     #[error("the opening key is missing or does not belong to the auction's sealing key")]
@@ -68,21 +74,22 @@ pub fn audit_auction(
     auction: &SealedAuction,
     events: &[RecordedEvent],
     settlements: &[BidderSettlement],
-    revocations: &[BidRevocation],
+    revocations: &[(BidRevocation, RulesVersion)],
 ) -> Result<AuctionAudit, AuditError> {
     if !auction.is_finished() {
         return Err(AuditError::NotFinished);
     }
     auction.terms.validate()?;
-    check_completeness(&auction.summary, events)?;
+    check_completeness(&auction.summary, events, revocations)?;
     let parse = |event| parse_event(auction, event);
     let (headers, bids): (Vec<_>, Vec<_>) = events.iter().map(parse).collect::<Result<_, _>>()?;
     let senders: Vec<_> = headers.iter().map(|header| header.key.0).collect();
-    let revoked_bids = revocations.iter().flat_map(|revocation| {
+    let revoked_bids = revocations.iter().flat_map(|(revocation, _)| {
         revocation.bid_ids.iter().map(|&id| (revocation.event_count, (revocation.bidder, id)))
     });
     let statuses = resolve_events(&auction.terms.clearing, headers.into_iter(), revoked_bids);
     events.iter().zip(&statuses).try_for_each(|(event, &status)| check_result(event, status))?;
+    check_bid_count(auction, events, revocations)?;
     let create_event = |&status| AuditedEvent { status, content: None, award: None };
     let mut audited: Vec<_> = statuses.iter().map(create_event).collect();
     let AuctionPhase::Settled { result: recorded, .. } = auction.phase else {
@@ -151,13 +158,43 @@ pub fn audit_auction(
 fn check_completeness(
     summary: &AuctionSummary,
     events: &[RecordedEvent],
+    revocations: &[(BidRevocation, RulesVersion)],
 ) -> Result<(), AuditError> {
     let entries = events.iter().map(|event| (event.entry, event.block_time_ms));
     let (found, expected) = (events.len() as u64, summary.event_count);
     summary
-        .matches_events(entries)
+        .matches_events(entries, revocations)
         .then_some(())
         .ok_or(AuditError::IncompleteBook { found, expected })
+}
+
+/// Under rules version 4, only `bid_count` reflects a revocation. `events` must have been parsed.
+fn check_bid_count(
+    auction: &SealedAuction,
+    events: &[RecordedEvent],
+    revocations: &[(BidRevocation, RulesVersion)],
+) -> Result<(), AuditError> {
+    let mut last_indexes = BTreeMap::new();
+    for (event, index) in events.iter().zip(0_u64..) {
+        if let Some(body) = event.transaction.as_ref().map(Transaction::get_body)
+            && let Operation::Bid { bid_id, .. } = body.operation
+            && event.entry.result == TransactionResult::BidInTime
+        {
+            last_indexes.insert((body.sender, bid_id), index);
+        }
+    }
+    for (revocation, _) in revocations {
+        for key in revocation.bid_ids.iter().map(|&bid_id| (revocation.bidder, bid_id)) {
+            if last_indexes.get(&key).is_some_and(|&index| index < revocation.event_count) {
+                last_indexes.remove(&key);
+            }
+        }
+    }
+    let (found, expected) = (last_indexes.len(), auction.summary.bid_count);
+    // Rules version 1 also counts withdrawals that precede their bid.
+    (found == expected as usize || !auction.has_rules_version_2)
+        .then_some(())
+        .ok_or(AuditError::WrongBidCount { found, expected })
 }
 
 /// Returns the status of the bidder's bids, if the ledger was allowed not to open them and did not.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dalton_auction::{RecordedEvent, audit_auction};
 use dalton_types::{
     AuctionId, BidRevocation, BidderSettlement, BlockContent, ChainContext, ConfigurationChain,
-    ContentError, Height, InclusionProof, LedgerEvent, SealedAuction, Transaction,
+    ContentError, Height, InclusionProof, LedgerEvent, RulesVersion, SealedAuction, Transaction,
 };
 
 use crate::{Audit, AuditFileError, BookEntry, FileHeader, RefusedBid};
@@ -27,7 +27,7 @@ struct History {
     positions: Vec<(Height, u32)>,
     events: Vec<RecordedEvent>,
     settlements: Vec<BidderSettlement>,
-    revocations: Vec<BidRevocation>,
+    revocations: Vec<(BidRevocation, RulesVersion)>,
     block_count: usize,
     signed_timestamp_count: usize,
 }
@@ -68,8 +68,7 @@ impl<'a> Verifier<'a> {
         }
         let found = block.get_events().iter().filter_map(LedgerEvent::get_settlement);
         history.settlements.extend(found.filter(|found| found.auction_id == auction_id).cloned());
-        let found = block.get_events().iter().filter_map(LedgerEvent::get_revocation);
-        history.revocations.extend(found.filter(|found| found.auction_id == auction_id).cloned());
+        history.revocations.extend(block.iter_revocations(auction_id));
         history.auction = block.find_finished_auction(auction_id).copied();
         history.block_count += 1;
         history.signed_timestamp_count += block.time_votes.iter_all_readings().count();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use dalton_types::{
     AuctionId, BlockContent, ContentError, EventCertificate, Height, LedgerEvent,
-    ProvenTransaction, PublicKey, ValidatorMask,
+    ProvenTransaction, PublicKey, RulesVersion, ValidatorMask,
 };
 use tokio::time::{sleep, timeout};
 
@@ -186,14 +186,17 @@ impl Client {
         loop {
             let (mut state, mut events, mut auction) = (create_state()?, Vec::new(), None);
             let (mut next_height, mut settlement_count) = (final_height, 0);
+            let mut revocations = Vec::new();
             loop {
                 for mut block in self.fetch_history_page(id, next_height).await? {
+                    // No result commits to the revocations of such a block.
+                    let is_version_4 = block.time_votes.rules_version == RulesVersion::V4;
                     if block.check_auction_selection(id).is_err()
                         || (is_second_pass && block.transactions.iter().any(is_refusal))
                     {
                         block = self.get_block_content(block.get_header().height, true).await?;
                         block.retain_auction_transactions(id);
-                    } else if is_second_pass && !block.has_all_events() {
+                    } else if (is_second_pass || is_version_4) && !block.has_all_events() {
                         let height = block.get_header().height;
                         block.merge_selection(self.get_block_content(height, false).await?);
                     }
@@ -202,6 +205,7 @@ impl Client {
                     settlement_count += settlements.count() as u32;
                     let entries = block.transactions.iter().map(|proven| proven.inclusion.entry);
                     events.extend(entries.rev().map(|entry| (entry, block.get_header().time_ms)));
+                    revocations.extend(block.iter_revocations(id).rev());
                     auction = auction.or_else(|| block.find_finished_auction(id).copied());
                     next_height = block.find_previous_height(id);
                     add_block(&mut state, block)?;
@@ -211,15 +215,16 @@ impl Client {
                 }
             }
             let events = events.into_iter().rev();
+            revocations.reverse();
             if is_second_pass
                 || auction.is_some_and(|auction| {
-                    auction.summary.matches_events(events)
+                    auction.summary.matches_events(events, &revocations)
                         && auction.get_result().is_none_or(|it| it.bidder_count == settlement_count)
                 })
             {
                 return Ok(state);
             }
-            // A server has omitted a settlement, or replaced an event by an unrecorded refusal.
+            // A server has omitted a settlement or revocation, or replaced an event by an unrecorded refusal.
             is_second_pass = true;
         }
     }

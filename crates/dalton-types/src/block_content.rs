@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    AuctionId, BlockEvents, BlockHeader, BlockRecord, BlockVotes, CertificateError,
+    AuctionId, BidRevocation, BlockEvents, BlockHeader, BlockRecord, BlockVotes, CertificateError,
     CertifiedHeader, ChainContext, CommittedBlock, ConfigurationChain, EventCertificate, Height,
-    InclusionProof, LedgerEvent, Operation, SealedAuction, TimeVoteError, Timestamp, Transaction,
-    TransactionResult,
+    InclusionProof, LedgerEvent, Operation, RulesVersion, SealedAuction, TimeVoteError, Timestamp,
+    Transaction, TransactionResult,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -148,6 +148,16 @@ impl BlockContent {
     /// Returns the auction's final state if it was settled or voided in this block.
     pub fn find_finished_auction(&self, auction_id: AuctionId) -> Option<&SealedAuction> {
         self.get_events().iter().find(|event| event.is_result_of(auction_id))?.get_auction()
+    }
+
+    /// Returns the auction's revocations in this selection, each with the block's rules version.
+    pub fn iter_revocations(
+        &self,
+        auction_id: AuctionId,
+    ) -> impl DoubleEndedIterator<Item = (BidRevocation, RulesVersion)> {
+        (self.get_events().iter().filter_map(LedgerEvent::get_revocation))
+            .filter(move |revocation| revocation.auction_id == auction_id)
+            .map(|revocation| (revocation.clone(), self.time_votes.rules_version))
     }
 
     /// Returns a certificate for each event that `is_selected` accepts.

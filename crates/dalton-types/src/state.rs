@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuctionId, BlockEntry, CloseStatus, Digest, Height, PublicKey, Roles, Timestamp, ValidatorMask,
+    AuctionId, BidRevocation, BlockEntry, CloseStatus, Digest, Height, PublicKey, Roles,
+    RulesVersion, Timestamp, ValidatorMask,
 };
 
 #[derive(
@@ -96,11 +97,31 @@ impl AuctionSummary {
         }
     }
 
-    /// Returns whether `events`, each with its block's time, are exactly the recorded ones.
-    pub fn matches_events(&self, events: impl Iterator<Item = (BlockEntry, Timestamp)>) -> bool {
+    /// Returns whether `events`, each with its block's time, and `revocations`, each with its block's
+    /// rules version, are exactly the recorded ones. Both are in ledger order.
+    pub fn matches_events(
+        &self,
+        mut events: impl Iterator<Item = (BlockEntry, Timestamp)>,
+        revocations: &[(BidRevocation, RulesVersion)],
+    ) -> bool {
         let mut replayed = Self { event_count: 0, events_hash: Digest(self.id.0), ..*self };
+        for (revocation, rules_version) in revocations {
+            while replayed.event_count < revocation.event_count
+                && let Some((entry, block_time_ms)) = events.next()
+            {
+                replayed.record_event(entry, block_time_ms);
+            }
+            replayed.record_revocation(revocation, *rules_version);
+        }
         events.for_each(|(entry, block_time_ms)| replayed.record_event(entry, block_time_ms));
         replayed == *self
+    }
+
+    /// Appends a revocation to the running hash, except under rules version 4.
+    pub fn record_revocation(&mut self, revocation: &BidRevocation, rules_version: RulesVersion) {
+        if rules_version >= RulesVersion::V5 {
+            self.events_hash = Digest::hash_value(&(self.events_hash, revocation));
+        }
     }
 
     /// Appends a bid transaction of a block with time `block_time_ms` to the running hash, which

@@ -103,9 +103,12 @@ impl MarketExecution<'_> {
             market.usage.release_versions(&market.auctions[&id], account.index, &revoked, is_last);
             market.bid_count -= revoked.count_bids();
             market.release_slots(summary.auctioneer, revoked.count_bids());
-            self.edit_auction(id).summary.bid_count -= revoked.count_bids();
             let (bidder, event_count) = (account.key, summary.event_count);
             let revocation = BidRevocation { auction_id: id, bidder, event_count, bid_ids };
+            let rules_version = self.rules_version;
+            let summary = &mut self.edit_auction(id).summary;
+            summary.bid_count -= revoked.count_bids();
+            summary.record_revocation(&revocation, rules_version);
             self.events.push(LedgerEvent::BidsRevoked { revocation });
         }
     }

@@ -194,16 +194,12 @@ impl Harness {
             if let LedgerEvent::AuctionFinished { auction } = event {
                 let id = auction.summary.id;
                 let events = self.recorded_events.get(&id).map_or(&[][..], Vec::as_slice);
-                let revocations =
-                    self.iter_events().filter_map(|(_, event)| event.get_revocation());
-                let revocations =
-                    Vec::from_iter(revocations.filter(|it| it.auction_id == id).cloned());
                 audit_auction(
                     self.get_chain_id(),
                     auction,
                     events,
                     &self.list_settlements(id),
-                    &revocations,
+                    &self.list_revocations(id),
                 )
                 .unwrap();
             }
@@ -400,6 +396,14 @@ impl Harness {
             _ => None,
         });
         settlements.filter(|settlement| settlement.auction_id == id).cloned().collect()
+    }
+
+    pub fn list_revocations(&self, id: AuctionId) -> Vec<(BidRevocation, RulesVersion)> {
+        let revocations = self.blocks.iter().flat_map(|(block, output)| {
+            let events = output.events.iter().flat_map(|events| events.get_events());
+            events.filter_map(|event| Some((event.get_revocation()?.clone(), block.rules_version)))
+        });
+        revocations.filter(|(revocation, _)| revocation.auction_id == id).collect()
     }
 
     /// Returns the status and awarded cents of each final bid, bidder by bidder.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use dalton_auction::{AuditError, audit_auction};
 use dalton_sealing::BidSealer;
 use dalton_types::TransactionResult::*;
 use dalton_types::testing::derive_key;
@@ -195,4 +196,41 @@ fn scoped_keys_deal_only_with_their_counterparties() {
     }
     harness.set_credit_limit(2, 1000);
     assert!(!has_authority(&mut harness, auction_key, listed));
+}
+
+/// The bid is revoked under `rules_version`, and the auction is cancelled under the current rules.
+fn audit_without_revocation(rules_version: RulesVersion, is_replaced: bool) -> Option<AuditError> {
+    let mut harness = Harness::with_rules(rules_version);
+    let id = harness.create_auction(harness.create_terms());
+    queue_bid_by_key(&mut harness, id, (1, 1), (0, 0));
+    harness.queue_operation(0, freeze_account(1));
+    let unfreeze = Operation::UnfreezeAccount { account: get_key(1), cancels_recovery: false };
+    harness.commit_operation(0, unfreeze);
+    harness.fixture.rules_version = RulesVersion::CURRENT;
+    if is_replaced {
+        queue_bid_by_key(&mut harness, id, (1, 1), (0, 1));
+    }
+    harness.commit_operation(0, Operation::CancelAuction { auction_id: id });
+    harness.commit_after(1);
+    assert_eq!(harness.list_revocations(id).len(), 1);
+    let (auction, events) = (harness.get_auction(id), &harness.recorded_events[&id]);
+    audit_auction(harness.get_chain_id(), &auction, events, &[], &[]).err()
+}
+
+#[test]
+fn audit_rejects_an_omitted_revocation() {
+    for (rules_version, is_replaced, expected) in [
+        (RulesVersion::V4, false, AuditError::WrongBidCount { found: 1, expected: 0 }),
+        (RulesVersion::V5, false, AuditError::IncompleteBook { found: 1, expected: 1 }),
+        (RulesVersion::V5, true, AuditError::IncompleteBook { found: 2, expected: 2 }),
+    ] {
+        assert_eq!(audit_without_revocation(rules_version, is_replaced), Some(expected));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the incomplete book verifies")]
+fn known_issue_audit_accepts_an_omitted_version_4_revocation_of_a_replaced_bid() {
+    let error = audit_without_revocation(RulesVersion::V4, true);
+    assert!(error.is_some(), "the incomplete book verifies");
 }
