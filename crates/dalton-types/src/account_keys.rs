@@ -104,6 +104,8 @@ pub enum AuthorityError {
          over 24 h and 2 min after the removal"
     )]
     ApproverRemoved,
+    #[error("the amount exceeds the rest of the key's limit for this UTC day")]
+    TransferLimitExceeded,
 }
 
 impl AccountProfile {

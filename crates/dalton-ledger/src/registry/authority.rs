@@ -15,7 +15,7 @@ pub(crate) struct Authority {
     pub roles: Roles,
     proposal: Option<ProposalId>,
     /// For a scoped key's transfer, the key and its total if the transfer succeeds. The total is
-    /// `None` if it would exceed the limit.
+    /// `None` if it would exceed the limit, which only rules version 4 executes.
     transfer: Option<(PublicKey, Option<DailyTotal>)>,
 }
 
@@ -69,8 +69,12 @@ impl Registry {
                     && let Some(limit_cents) = scopes.daily_transfer_limit_cents
                 {
                     let total = record.transferred_cents.get(&key).copied().unwrap_or_default();
-                    authority.transfer =
-                        Some((key, total.add_within_limit(amount_cents, limit_cents, time_ms)));
+                    let total = total.add_within_limit(amount_cents, limit_cents, time_ms);
+                    // A result would also be that of a copy with other signers.
+                    if total.is_none() && rules_version >= RulesVersion::V5 {
+                        return Err(AuthorityError::TransferLimitExceeded);
+                    }
+                    authority.transfer = Some((key, total));
                 }
             }
         } else if !transaction.iter_signers().eq([body.sender]) {

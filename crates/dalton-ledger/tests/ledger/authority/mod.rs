@@ -196,3 +196,26 @@ fn an_auditor_reads_other_accounts_only_with_an_owner_key_or_the_scope_read() {
     let get_roles = |key| fixture.ledger.get_read_access(&get_key(4), &get_key(key)).unwrap();
     assert_eq!([4, 14, 24].map(|key| get_roles(key).auditor), [true, true, false]);
 }
+
+#[test]
+fn copy_beyond_a_daily_limit_does_not_fail_the_transfer_of_an_owner() {
+    for (rules_version, expected) in [
+        (RulesVersion::V4, [Some(TransferLimitExceeded), None]),
+        (RulesVersion::V5, [None, Some(Applied)]),
+    ] {
+        let mut fixture = Fixture::with_controls();
+        fixture.rules_version = rules_version;
+        let scopes = Scopes { daily_transfer_limit_cents: Some(1), ..Scopes::default() };
+        for operation in [add_key(10, Some(scopes)), add_key(11, None)] {
+            assert_eq!(fixture.commit_operation(1, operation).result, Applied);
+        }
+        let time_ms = fixture.get_time_after(1);
+        let unsigned =
+            fixture.create_transaction(get_key(1), time_ms.add_ms(1000), create_transfer(2, 2));
+        let copies = [10, 11].map(|key| name_signers(unsigned.get_body(), &[key]));
+        let refusal = Refusal::Unauthorized { cause: AuthorityError::TransferLimitExceeded };
+        assert_eq!(fixture.ledger.check_sender(&copies[0]), Err(refusal));
+        let block = fixture.create_child(time_ms, &copies);
+        assert_eq!(block.commit_to(&mut fixture.ledger).results, expected);
+    }
+}

@@ -89,8 +89,10 @@ impl Model {
         let keys = Vec::from_iter(transaction.iter_signers().map(|key| account.keys.get(&key)));
         let is_signed = match (&keys[..], operation) {
             ([Some(Some(_))], _) if transaction.find_proposal().is_some() => false,
-            ([Some(Some(scopes))], Operation::Transfer { recipient, .. }) => {
-                scopes.daily_transfer_limit_cents.is_some()
+            ([Some(Some(scopes))], Operation::Transfer { recipient, amount_cents, .. }) => {
+                let key = (transaction.iter_signers().next().unwrap(), self.time_ms.0 / DAY_MS);
+                let total_cents = account.transferred_cents.get(&key).unwrap_or(&0) + amount_cents;
+                Some(total_cents) <= scopes.daily_transfer_limit_cents
                     && (scopes.counterparties.is_empty()
                         || scopes.counterparties.contains(recipient))
             }
@@ -155,13 +157,8 @@ impl Model {
         match operation {
             Operation::Transfer { recipient, amount_cents, .. } => {
                 let signer = transaction.iter_signers().next().unwrap();
-                if let Some(scopes) = &own.keys[&signer] {
-                    let total_cents = own.transferred_cents.entry((signer, day)).or_default();
-                    *total_cents += amount_cents;
-                    require(
-                        Some(*total_cents) <= scopes.daily_transfer_limit_cents,
-                        TransferLimitExceeded,
-                    )?;
+                if own.keys[&signer].is_some() {
+                    *own.transferred_cents.entry((signer, day)).or_default() += amount_cents;
                 }
                 let rest_cents = own.balance_cents.checked_sub(*amount_cents);
                 own.balance_cents = rest_cents.unwrap_or(0);

@@ -195,5 +195,5 @@ fn random_histories_match_the_model_across_snapshots_and_speculation() {
             generator.compare_state();
         }
     }
-    assert_eq!(observed_results.len(), 17, "the model has 17 results: {observed_results:?}");
+    assert_eq!(observed_results.len(), 16, "the model has 16 results: {observed_results:?}");
 }
