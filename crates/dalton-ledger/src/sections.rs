@@ -14,7 +14,7 @@ use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
     BidSigners, Collection, DeferredBooks, Extension, Grace, Halt, KeySource, Market,
-    ReceiptAmounts, References, Timeline,
+    ReceiptAmounts, References, Suspensions, Timeline,
 };
 use crate::money::{Money, Payments};
 use crate::penalties::{AccusationHistory, DriftStarts};
@@ -166,6 +166,7 @@ impl Version5Sections {
 pub(crate) struct Version6Sections {
     removed_keys: RemovedKeys,
     payments: Payments,
+    suspensions: Suspensions,
 }
 
 impl Version6Sections {
@@ -173,6 +174,7 @@ impl Version6Sections {
         Self {
             removed_keys: head.registry.removed_keys.clone(),
             payments: head.money.payments.clone(),
+            suspensions: head.market.collection.suspensions.clone(),
         }
     }
 
@@ -180,6 +182,7 @@ impl Version6Sections {
         head.rules_version = RulesVersion::V5;
         head.registry.removed_keys = self.removed_keys;
         head.money.payments = self.payments;
+        head.market.collection.suspensions = self.suspensions;
     }
 }
 

@@ -31,6 +31,14 @@ pub(crate) struct Extension {
     delay_ms: u64,
 }
 
+/// Returns the end of `term_ms`, or keeps its duration if `cutoff_ms` is not within it.
+pub(super) fn compute_moved_maturity(term_ms: Range<Timestamp>, cutoff_ms: Timestamp) -> Timestamp {
+    match term_ms.contains(&cutoff_ms) {
+        true => term_ms.end,
+        false => term_ms.end.add_ms(cutoff_ms.get_ms_since(term_ms.start)),
+    }
+}
+
 impl MarketExecution<'_> {
     /// Returns the extension that the outage rule gives an auction whose cutoff this block reaches.
     pub(super) fn plan_extension(
@@ -147,11 +155,9 @@ impl MarketExecution<'_> {
         }
         let auction = self.edit_auction(id);
         auction.terms.maturity_ms = match fixed_term_ms {
-            Some(term_ms) if term_ms.contains(&cutoff_ms) => term_ms.end,
-            term_ms => {
-                let term_ms =
-                    term_ms.unwrap_or(auction.summary.cutoff_ms..auction.terms.maturity_ms);
-                term_ms.end.add_ms(cutoff_ms.get_ms_since(term_ms.start))
+            Some(term_ms) => compute_moved_maturity(term_ms, cutoff_ms),
+            None => {
+                auction.terms.maturity_ms.add_ms(cutoff_ms.get_ms_since(auction.summary.cutoff_ms))
             }
         };
         (auction.summary.cutoff_ms, auction.terms.clearing.cutoff_ms) = (cutoff_ms, cutoff_ms);

@@ -4,15 +4,19 @@
 //! A cutoff that passes is *held*: it is extended again and again. The resumption also holds the cutoffs
 //! that would overtake those, and gives each a final cutoff, in the order of the first ones. An auction moves
 //! there only on reaching its current cutoff, because validators may already be voting on that close.
+//!
+//! Rules version 5 repeats the resumption if a block is too late to give notice of a final cutoff, and orders
+//! by the cutoffs that the last resumption gave.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation, SealedAuction, Timestamp,
-    TransactionResult,
+    AuctionId, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation, RulesVersion, SealedAuction,
+    Timestamp, TransactionResult,
 };
 
+use super::extension::compute_moved_maturity;
 use super::{AuctionKey, Market, MarketExecution};
 use crate::collections::PersistentMap;
 
@@ -75,6 +79,18 @@ impl Halt {
     pub(super) fn release_cutoff(&mut self, id: AuctionId) {
         self.held_cutoffs.remove(&id);
     }
+
+    /// Replaces each auction's first cutoff by its final one. Must be called while the market is not halted.
+    fn restart_holds(&mut self) {
+        for (&id, held) in self.held_cutoffs.clone().iter() {
+            let Some(first_ms) = held.final_ms else {
+                self.release_cutoff(id);
+                continue;
+            };
+            let maturity_ms = compute_moved_maturity(held.first_ms..held.maturity_ms, first_ms);
+            self.held_cutoffs.insert(id, HeldCutoff { first_ms, maturity_ms, ..*held });
+        }
+    }
 }
 
 impl Market {
@@ -94,34 +110,69 @@ impl MarketExecution<'_> {
         if self.market.halt.start_ms.is_some() {
             return Err(TransactionResult::MarketHalted);
         }
+        if self.rules_version >= RulesVersion::V5 {
+            self.market.halt.restart_holds();
+        }
         self.market.halt.start_ms = Some(self.time_ms);
         self.market.grace.record_halt(self.time_ms, None);
         Ok(())
     }
 
     pub fn resume_market(&mut self) -> Result<(), TransactionResult> {
-        let Market { halt, grace, open_books, auctions, .. } = &mut self.market;
-        let start_ms = halt.start_ms.ok_or(TransactionResult::MarketNotHalted)?;
-        grace.record_halt(start_ms, Some(self.time_ms));
-        let keys = open_books.keys().filter(|&&key| halt.moves_cutoff(key));
+        let start_ms = self.market.halt.start_ms.take();
+        let start_ms = start_ms.ok_or(TransactionResult::MarketNotHalted)?;
+        self.market.grace.record_halt(start_ms, Some(self.time_ms));
+        self.assign_final_cutoffs(start_ms.add_ms(MIN_CUTOFF_NOTICE_MS));
+        Ok(())
+    }
+
+    /// Must be called before the block applies its cutoffs. Moving only the final cutoff that lacks
+    /// notice would reorder it with the following ones.
+    pub(super) fn repeat_late_resumption(&mut self) {
+        let Market { halt, auctions, .. } = &mut self.market;
+        let min_final_ms = self.time_ms.add_ms(MIN_CUTOFF_NOTICE_MS);
+        let get_cutoff = |id: &AuctionId| auctions[id].summary.cutoff_ms;
+        let is_late = |(id, held): (&AuctionId, &HeldCutoff)| {
+            held.final_ms.is_some_and(|it| it < min_final_ms && get_cutoff(id) <= self.time_ms)
+        };
+        if self.rules_version >= RulesVersion::V5
+            && halt.start_ms.is_none()
+            && halt.held_cutoffs.iter().any(is_late)
+            && let Some(first_ms) = (halt.held_cutoffs.iter())
+                .map(|(id, held)| held.final_ms.unwrap_or_else(|| get_cutoff(id)))
+                .min()
+        {
+            halt.restart_holds();
+            self.assign_final_cutoffs(first_ms);
+        }
+    }
+
+    /// Applies to the auctions that await a final cutoff, and to those with a cutoff from `min_cutoff_ms` on.
+    fn assign_final_cutoffs(&mut self, min_cutoff_ms: Timestamp) {
+        let Market { halt, open_books, auctions, .. } = &mut self.market;
+        let keys =
+            open_books.keys().filter(|&&key| key.0 >= min_cutoff_ms || halt.moves_cutoff(key));
         let mut entries = Vec::from_iter(keys.map(|&key| (halt.get_hold(&auctions[&key.1]), key)));
         entries.sort_by_key(|(held, _)| held.first_ms);
         let mut final_ms = self.time_ms.add_ms(MIN_REOPENING_MS);
         for entries in entries.chunk_by(|first, second| first.0.first_ms == second.0.first_ms) {
-            if entries[0].0.first_ms >= final_ms {
-                break;
+            let first_ms = entries[0].0.first_ms;
+            // The current cutoff of an auction that an earlier resumption held can precede `first_ms`.
+            let is_held = |(_, (_, id)): &(_, AuctionKey)| halt.held_cutoffs.contains_key(id);
+            if first_ms >= final_ms
+                && (self.rules_version < RulesVersion::V5 || !entries.iter().any(is_held))
+            {
+                continue;
             }
             // The block that reaches a current cutoff can be late, and must still give notice of the final one.
             final_ms = (entries.iter())
                 .map(|(_, (cutoff_ms, _))| cutoff_ms.add_ms(2 * MIN_CUTOFF_NOTICE_MS))
-                .fold(final_ms, Timestamp::max);
+                .fold(final_ms.max(first_ms), Timestamp::max);
             for &(held, (_, id)) in entries {
                 halt.held_cutoffs.insert(id, HeldCutoff { final_ms: Some(final_ms), ..held });
             }
             final_ms = final_ms.add_ms(2 * MIN_CUTOFF_SPACING_MS);
         }
-        halt.start_ms = None;
-        Ok(())
     }
 
     /// If a halt moves the cutoff in `key`, returns the time from this block to the next one, and the

@@ -53,7 +53,7 @@ use self::closing::ClosedAuction;
 pub use self::closing::MIN_OPENING_TIMEOUT_BLOCKS;
 use self::collection::Version1Loans;
 pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_GRACE_MS, MAX_SUMMED_DEBTS};
-pub(crate) use self::collection::{Collection, Grace};
+pub(crate) use self::collection::{Collection, Grace, Suspensions};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
 pub use self::deferred_books::CLOSED_BIDDERS_PER_BLOCK;
@@ -262,6 +262,7 @@ impl<'a> MarketExecution<'a> {
             execution.update_pending_index();
         }
         execution.market.offer_grace_for_postponements(input.time_ms);
+        execution.repeat_late_resumption();
         execution.apply_cutoffs(&parent.auctions, parent.time_ms, input, balances);
         execution.visit_deferred_books(balances);
         let queued_count = execution.market.queue.len();

@@ -5,13 +5,14 @@
 //! unfunded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{LoanId, LoanStatus, Timestamp};
+use dalton_types::{LoanId, LoanStatus, RulesVersion, Timestamp};
 
+use super::Collection;
 use super::debts::Debts;
 use super::network::{Network, Node};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
-use crate::market::loans::AccruedLoan;
+use crate::market::loans::{AccruedLoan, Payment};
 use crate::market::{Market, MarketExecution};
 
 /// A loan that is paid or defaults counts as this many steps, which bounds a block's events.
@@ -114,21 +115,31 @@ impl Round {
         }
     }
 
-    fn load_loan(&mut self, execution: &MarketExecution<'_>, id: LoanId, is_maturing: bool) {
+    /// Returns the number of steps.
+    fn load_loan(
+        &mut self,
+        execution: &mut MarketExecution<'_>,
+        id: LoanId,
+        is_maturing: bool,
+    ) -> usize {
         let loan = self.read_loan(&execution.market, id);
         // A later round has begun its grace period.
         if loan.record.status == LoanStatus::Active && loan.terms.maturity_ms > self.start_ms {
-            return;
+            return 1;
         }
         let (lender, borrower) = loan.get_parties();
         self.add_account(lender.index);
         self.add_account(borrower.index);
-        self.network.add_debt(borrower.index, lender.index, loan.get_due_cents(), is_maturing);
+        let (suspended_cents, step_count) =
+            execution.suspend_principal(&loan, is_maturing, self.get_effective_time());
+        let due_cents = loan.get_due_cents() - suspended_cents;
+        self.network.add_debt(borrower.index, lender.index, due_cents, is_maturing);
         self.loan_ids.insert(id, ());
         // The postponement outlasts the lock, because a replacement outdates the loaded amount.
         if execution.are_loans_locked(id.auction_id, self.get_effective_time()) {
             self.network.nodes[&borrower.index].is_postponed = true;
         }
+        1 + step_count
     }
 }
 
@@ -151,6 +162,17 @@ impl Market {
             later_cents = later_cents.saturating_sub(held_cents.saturating_sub(earlier_cents));
         }
         balances.get_balance_mut(account).saturating_sub(later_cents)
+    }
+
+    /// Returns what the account has at `time_ms` in the holds of later cutoffs whose funds a payment
+    /// corrects. They leave only the arrears of their cutoff, which a negative rate makes smaller.
+    fn get_collectable_hold_cents(&self, account: u32, time_ms: Timestamp) -> u64 {
+        let held_cents @ 1.. = self.holds.get_held_cents(account) else { return 0 };
+        let later_receipts = self.timeline.receipts.iter_receipts(account, time_ms.add_ms(1));
+        let later_cents = later_receipts.map(|(_, cents)| cents).fold(0, u64::saturating_add);
+        let later_hold_cents = held_cents.saturating_sub(self.compute_hold_cents(account, time_ms));
+        let cents = later_hold_cents.saturating_sub(later_cents);
+        cents.min(held_cents - self.compute_fixed_hold_cents(account, time_ms))
     }
 
     /// Returns whether the account may get funds from a hold, or from a closed auction whose cutoff
@@ -181,8 +203,8 @@ impl MarketExecution<'_> {
             Phase::LoadLoans { after } => {
                 match round.maturity_ms.and_then(|time_ms| debts.find_active_id(time_ms, after)) {
                     Some(id) => {
-                        round.load_loan(self, id, true);
-                        Phase::LoadLoans { after: Some(id) }
+                        round.phase = Phase::LoadLoans { after: Some(id) };
+                        return round.load_loan(self, id, true);
                     }
                     None => Phase::LoadAccounts { arrears: None },
                 }
@@ -239,12 +261,13 @@ impl MarketExecution<'_> {
         after: Option<LoanId>,
         balances: &mut Balances<'_>,
     ) -> usize {
-        if let Some(id) = self.market.collection.debts.iter_defaulted_ids(account, after).next() {
-            if !self.has_reached_zero(id, round.start_ms) {
-                round.load_loan(self, id, false);
-            }
+        let next_id = self.market.collection.debts.iter_defaulted_ids(account, after).next();
+        if let Some(id) = next_id {
             round.phase = Phase::LoadAccounts { arrears: Some((account, id)) };
-            return 1;
+            return match self.has_reached_zero(id, round.start_ms) {
+                true => 1,
+                false => round.load_loan(self, id, false),
+            };
         }
         round.phase = Phase::LoadAccounts { arrears: None };
         round.unfunded_accounts.remove(&account);
@@ -289,7 +312,8 @@ impl MarketExecution<'_> {
         owed_cents: u128,
         balances: &mut Balances<'_>,
     ) -> usize {
-        if owed_cents == 0 {
+        let is_suspended = self.market.collection.suspensions.arrears_cents.contains_key(&account);
+        if owed_cents == 0 && !is_suspended {
             // Its release removes its receipt.
             round.network.fund_account(account, 0, false);
             return 1;
@@ -301,6 +325,12 @@ impl MarketExecution<'_> {
         self.market.resize_hold(account, balances);
         let (market, debts) = (&self.market, &self.market.collection.debts);
         let cash_cents = owed_cents.min(market.get_cash_cents(account, time_ms, balances).into());
+        let hold_cents = match self.rules_version >= RulesVersion::V5 && cash_cents < owed_cents {
+            true => market.get_collectable_hold_cents(account, time_ms),
+            false => 0,
+        };
+        let hold_cents = (owed_cents - cash_cents).min(hold_cents.into()) as u64;
+        let cash_cents = cash_cents + u128::from(hold_cents);
         let is_short = cash_cents < owed_cents;
         // An earlier debt that ends in a default shares in all that the account has at this time.
         let has_other_debts = self.may_owe_before(account, time_ms);
@@ -320,6 +350,10 @@ impl MarketExecution<'_> {
             round.network.postpone_account(account);
             return step_count;
         }
+        if hold_cents > 0 {
+            let held_cents = self.market.holds.get_held_cents(account);
+            self.market.holds.set_held_cents(account, held_cents - hold_cents, balances);
+        }
         *balances.get_balance_mut(account) -= cash_cents as u64;
         round.held_cents += cash_cents as u64;
         round.network.fund_account(account, cash_cents as u64, can_wait);
@@ -329,17 +363,28 @@ impl MarketExecution<'_> {
 
     fn pay_loan(&mut self, round: &mut Round, id: LoanId) -> usize {
         let mut loan = round.read_loan(&self.market, id);
-        let ((lender, borrower), due_cents) = (loan.get_parties(), loan.get_due_cents());
+        let (lender, borrower) = loan.get_parties();
+        let is_suspended = self.market.collection.suspensions.loan_ids.remove(&id).is_some();
+        let suspended_cents = if is_suspended { loan.get_replaceable_cents() } else { 0 };
+        let due_cents = loan.get_due_cents() - suspended_cents;
         let paid_cents = round.network.allocate_payment(borrower.index, lender.index, due_cents);
-        let Some(payment) = paid_cents.map(|cents| loan.split_payment(cents)) else { return 1 };
+        let Some(paid_cents) = paid_cents else { return 1 };
+        let payment = match is_suspended {
+            true => Payment { principal_cents: 0, paid_cents, is_final: false },
+            false => loan.split_payment(paid_cents),
+        };
         let has_payment = payment.paid_cents > 0 || payment.is_final;
         let is_default = loan.record.status == LoanStatus::Active
             && !payment.is_final
             && !self.market.grace.has_period_after(borrower.index, round.get_effective_time());
-        let debts = &mut self.market.collection.debts;
+        let Collection { debts, suspensions, .. } = &mut self.market.collection;
         let is_maturing = debts.is_awaiting_maturity(&loan);
         if is_maturing {
             debts.remove_active_loan(&loan);
+        }
+        if is_maturing && is_suspended {
+            debts.add_payable(borrower.index, loan.terms.maturity_ms, -i128::from(suspended_cents));
+            suspensions.arrears_cents[&borrower.index] += u128::from(suspended_cents);
         }
         if !payment.is_final {
             debts.record_arrears(&loan, payment.paid_cents - payment.principal_cents);
@@ -402,6 +447,9 @@ impl MarketExecution<'_> {
         balances: &mut Balances<'_>,
     ) {
         let previous_cents = self.market.timeline.receipts.remove_receipt(account, time_ms);
+        self.market.collection.suspensions.arrears_cents.remove(&account);
+        // Without a shortfall, a repetition of the round would collect none of the remaining arrears.
+        let may_repeat = node.shortfall_cents > 0 || self.rules_version < RulesVersion::V5;
         if self.may_owe_version_1_loan(account, time_ms) {
             let cents = node.get_payout_cents().saturating_sub(node.cash_cents);
             self.market.timeline.receipts.exclude_from_version_1(account, cents, time_ms);
@@ -418,7 +466,8 @@ impl MarketExecution<'_> {
             if cents > 0 || previous_cents.is_some() {
                 market.timeline.receipts.add_receipt(account, cents, time_ms);
             }
-        } else if let cents @ 1.. = market.get_cash_cents(account, time_ms, balances) {
+        } else if may_repeat && let cents @ 1.. = market.get_cash_cents(account, time_ms, balances)
+        {
             // The defaulter received this after the round took its cash.
             market.timeline.receipts.add_receipt(account, cents, time_ms);
             market.collection.schedule_round(time_ms);

@@ -2,6 +2,7 @@
 
 use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
+use dalton_types::RulesVersion::{V4, V5};
 
 use super::*;
 use crate::authority::freeze_account;
@@ -26,11 +27,15 @@ fn create_dependent_rollovers(scenario: &mut Scenario, debts: [Debt; 2]) -> [Auc
     })
 }
 
-/// Returns the awarded cents of each auction.
-fn settle_held_auctions(harness: &mut Harness, ids: [AuctionId; 2]) -> [u64; 2] {
+fn commit_cutoffs(harness: &mut Harness) {
     while let Some(cutoff_ms) = harness.fixture.ledger.find_next_cutoff(Timestamp(0)) {
         harness.commit_at(cutoff_ms);
     }
+}
+
+/// Returns the awarded cents of each auction.
+fn settle_held_auctions(harness: &mut Harness, ids: [AuctionId; 2]) -> [u64; 2] {
+    commit_cutoffs(harness);
     ids.map(|id| harness.settle_auction(id).total_awarded_cents)
 }
 
@@ -256,4 +261,81 @@ fn halt_permits_no_cancellation_just_before_a_cutoff_that_closes() {
         let time_ms = harness.get_auction(id).summary.cutoff_ms.subtract_ms(1999);
         assert_eq!(harness.commit_at(time_ms)[1].result, CutoffTooNear);
     }
+}
+
+/// Commits a block at every cutoff, and returns how long after the first auction the second one closes.
+fn measure_final_distance_ms(harness: &mut Harness, ids: [AuctionId; 2]) -> i64 {
+    commit_cutoffs(harness);
+    let [first_ms, second_ms] = ids.map(|id| harness.get_auction(id).summary.cutoff_ms.0 as i64);
+    second_ms - first_ms
+}
+
+fn create_auction_at(harness: &mut Harness, cutoff_ms: Timestamp) -> AuctionId {
+    let mut terms = harness.create_terms();
+    terms.clearing.cutoff_ms = cutoff_ms;
+    harness.create_auction(terms)
+}
+
+#[test]
+fn outage_after_a_resumption_keeps_the_order_of_held_cutoffs() {
+    for (halt_version, outage_version) in [(V4, V4), (V4, V5), (V5, V5)] {
+        for delay_ms in [2500, 4050, 60_000] {
+            let mut harness = Harness::with_rules(halt_version);
+            let start_ms = harness.fixture.get_time_after(1000);
+            let ids = [2700, 4300].map(|ms| create_auction_at(&mut harness, start_ms.add_ms(ms)));
+            harness.queue_operation(0, HALT);
+            harness.commit_at(start_ms);
+            for time_ms in [2700, 4300, 5400, 8600, 10_800] {
+                harness.commit_at(start_ms.add_ms(time_ms));
+            }
+            harness.commit_operation(0, RESUMPTION);
+            // The second auction moves to its final cutoff first.
+            harness.close_auction(ids[1]);
+            harness.fixture.rules_version = outage_version;
+            let outage_end_ms = harness.get_auction(ids[0]).summary.cutoff_ms.add_ms(delay_ms);
+            harness.commit_at(outage_end_ms);
+            let is_ordered = measure_final_distance_ms(&mut harness, ids) > 0;
+            let notice_ms =
+                harness.get_auction(ids[0]).summary.cutoff_ms.get_ms_since(outage_end_ms);
+            let expected = if outage_version == V4 { (false, 2000) } else { (true, 10_000) };
+            assert_eq!((is_ordered, notice_ms), expected, "delay_ms={delay_ms}");
+        }
+    }
+}
+
+#[test]
+fn second_halt_keeps_the_order_that_the_first_resumption_gave() {
+    for (first_version, second_version) in [(V4, V4), (V4, V5), (V5, V5)] {
+        for has_final_cutoff in [true, false] {
+            let mut harness = Harness::with_rules(first_version);
+            let later_id = harness.create_auction(harness.create_terms());
+            harness.commit_operation(0, HALT);
+            harness.commit_operation(0, RESUMPTION);
+            let earlier_ms = harness.fixture.get_time_after(9000);
+            let earlier_id = create_auction_at(&mut harness, earlier_ms);
+            if has_final_cutoff {
+                harness.close_auction(later_id);
+            }
+            harness.fixture.rules_version = second_version;
+            harness.commit_operation(0, HALT);
+            harness.commit_operation(0, RESUMPTION);
+            let distance_ms = measure_final_distance_ms(&mut harness, [earlier_id, later_id]);
+            assert_eq!(distance_ms > 0, second_version == V5, "distance_ms={distance_ms}");
+        }
+    }
+}
+
+/// The first resumption gives a final cutoff 64 s away, which is 1 s after that of a new auction.
+#[test]
+fn second_halt_does_not_advance_a_final_cutoff() {
+    let mut harness = Harness::with_controls();
+    let id = harness.create_auction(harness.create_terms());
+    harness.commit_operation(0, HALT);
+    harness.commit_after(100_000);
+    harness.commit_operation(0, RESUMPTION);
+    let current_ms = harness.get_auction(id).summary.cutoff_ms;
+    let ids = [create_auction_at(&mut harness, current_ms.add_ms(3000)), id];
+    harness.commit_operation(0, HALT);
+    harness.commit_operation(0, RESUMPTION);
+    assert_eq!(measure_final_distance_ms(&mut harness, ids), 1000);
 }

@@ -155,3 +155,31 @@ fn arrears_that_a_negative_rate_reduces_to_zero_do_not_exclude_the_borrower() {
         assert_eq!((get_loan(&scenario).status, scenario.list_balances()[0]), (Repaid, 1000));
     }
 }
+
+/// At the cutoff only 3 cents are owed, so the hold leaves no more for the round of the earlier receipt.
+#[test]
+fn hold_of_a_later_cutoff_does_not_slow_the_collection_of_arrears() {
+    let [a, b, c, ..] = MEMBERS;
+    let debts =
+        [Debt { rate_ppm: -20_000_000, ..create_debt(a, b, 500_000) }, create_debt(a, c, 3)];
+    for (rules_version, is_settled) in [(RulesVersion::V4, false), (RulesVersion::V5, true)] {
+        let mut scenario = Scenario::with_rules(RulesVersion::V4, &debts, [0; 5]);
+        let cutoff_ms = scenario.maturity_ms.add_ms(20 * DAY_MS);
+        let terms = scenario.create_terms(Direction::LowestRateFirst, cutoff_ms);
+        let id = scenario.create_auction(AUCTIONEER, terms);
+        scenario.harness.queue_bid(id, a, 0, 1000, 0);
+        scenario.commit_blocks(1);
+        scenario.commit_maturity();
+        let owed_cents: u64 = scenario.list_owed_cents().iter().sum();
+        scenario.harness.commit_operation(TREASURY, create_transfer(a, 400_000));
+        scenario.harness.commit_at(cutoff_ms);
+        scenario.harness.queue_opening_key(id);
+        scenario.commit_blocks(10);
+        scenario.harness.fixture.rules_version = rules_version;
+        scenario.commit_blocks(5);
+        assert_eq!(scenario.harness.get_auction(id).is_finished(), is_settled);
+        if is_settled {
+            assert_eq!(scenario.list_balances()[..3], [399_000 - owed_cents, owed_cents - 3, 3]);
+        }
+    }
+}
