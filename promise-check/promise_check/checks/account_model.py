@@ -65,6 +65,13 @@ class Profile:
                 return not scopes.counterparties or auctioneer in scopes.counterparties
         return scopes.repay and isinstance(operation, Repayment)
 
+    def exceeds_limit(self, transaction: Transaction, time_ms: float) -> bool:
+        key, transfer = self.keys.get(min(transaction.signers)), transaction.operation
+        if not (key and key.scopes and isinstance(transfer, Transfer)):
+            return False
+        total_cents = key.transferred_cents[int(time_ms) // DAY_MS] + transfer.amount_cents
+        return total_cents > (key.scopes.daily_limit_cents or 0)
+
     def lacks_role(self, role: Roles, certified_result: int) -> bool:
         if self.roles is None:
             return certified_result == Result.MISSING_ROLE
@@ -145,12 +152,10 @@ class AccountModel:
         if transaction.proposal:
             self.proposals.add(transaction.proposal)
         key = self.get_profile(transaction.sender).keys[min(transaction.signers)]
-        if key.scopes and isinstance(transfer := transaction.operation, Transfer):
-            total_cents = key.transferred_cents[time_ms // DAY_MS] + transfer.amount_cents
-            if total_cents > (key.scopes.daily_limit_cents or 0):
-                return Result.TRANSFER_LIMIT_EXCEEDED
-            if result == Result.APPLIED:
-                key.transferred_cents[time_ms // DAY_MS] = total_cents
+        transfer = transaction.operation
+        if key.scopes and isinstance(transfer, Transfer) and result == Result.APPLIED:
+            key.transferred_cents[time_ms // DAY_MS] += transfer.amount_cents
+            self.record_profile(transaction.sender, time_ms)
         return None
 
     def execute_control(self, sender: bytes, control: Control, result: int, time_ms: int) -> int:

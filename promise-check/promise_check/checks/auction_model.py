@@ -6,6 +6,7 @@ block of a settlement or an opening timeout from the events, and predicts everyt
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from itertools import groupby, zip_longest
 
@@ -159,12 +160,19 @@ class Auction:
     # Set from a resumption until the cutoff moves.
     final_cutoff_ms: int = 0
 
-    def move_cutoff(self, cutoff_ms: int, fixed_terms: Terms | None = None) -> None:
-        self.original_cutoff_ms = self.original_cutoff_ms or self.terms.cutoff_ms
+    def compute_moved_terms(self, cutoff_ms: int, fixed_terms: Terms | None) -> Terms:
         terms = fixed_terms or self.terms
         is_fixed = fixed_terms is not None and cutoff_ms < terms.maturity_ms
         maturity_ms = terms.maturity_ms + (0 if is_fixed else cutoff_ms - terms.cutoff_ms)
-        self.terms = replace(self.terms, cutoff_ms=cutoff_ms, maturity_ms=maturity_ms)
+        return replace(self.terms, cutoff_ms=cutoff_ms, maturity_ms=maturity_ms)
+
+    def restart_hold(self) -> None:
+        final_ms = self.final_cutoff_ms
+        self.held_terms = self.compute_moved_terms(final_ms, self.held_terms) if final_ms else None
+
+    def move_cutoff(self, cutoff_ms: int, fixed_terms: Terms | None = None) -> None:
+        self.original_cutoff_ms = self.original_cutoff_ms or self.terms.cutoff_ms
+        self.terms = self.compute_moved_terms(cutoff_ms, fixed_terms)
         self.book.cutoff_ms, self.book.close_status = cutoff_ms, None
 
     def get_first_cutoff_ms(self) -> int:
@@ -324,6 +332,17 @@ class AuctionModel:
             for item in self.queue
         )
 
+    def find_extended_refinancing(self, loan_id: LoanId, time_ms: int) -> int | None:
+        """Return the first cutoff that an outage or halt has moved past `time_ms`."""
+        cutoffs_ms = (
+            offer.end.time_ms
+            for offer in self.collection.grace.list_offers(time_ms)
+            if offer.auction_id
+            and not offer.end.is_postponement
+            and self.auctions[offer.auction_id].terms.refinances == loan_id.auction_id
+        )
+        return min(cutoffs_ms, default=None)
+
     def list_refinanced_debts(self, auction: Auction, lender: bytes) -> list[Debt]:
         return [
             debt.accrue_interest(auction.terms.cutoff_ms)
@@ -355,25 +374,48 @@ class AuctionModel:
     def halt_market(self, time_ms: int) -> Result:
         if self.halt_ms:
             return Result.MARKET_HALTED
+        for auction in self.open_auctions:
+            auction.restart_hold()
         self.halt_ms, self.collection.grace.halts[time_ms] = time_ms, math.inf
         return Result.APPLIED
 
     def resume_market(self, time_ms: int) -> Result:
         if not self.halt_ms:
             return Result.MARKET_NOT_HALTED
-        auctions = sorted(filter(self.is_held, self.open_auctions), key=Auction.get_first_cutoff_ms)
+        self.assign_final_cutoffs(self.halt_ms + MIN_NOTICE_MS, time_ms)
         self.collection.grace.halts[self.halt_ms], self.halt_ms = time_ms, None
+        return Result.APPLIED
+
+    def repeat_late_resumption(self, time_ms: int) -> None:
+        held = [item for item in self.open_auctions if item.held_terms and not self.halt_ms]
+        if any(
+            item.terms.cutoff_ms <= time_ms and 0 < item.final_cutoff_ms < time_ms + MIN_NOTICE_MS
+            for item in held
+        ):
+            min_cutoff_ms = min(item.final_cutoff_ms or item.terms.cutoff_ms for item in held)
+            for auction in held:
+                auction.restart_hold()
+            self.assign_final_cutoffs(min_cutoff_ms, time_ms)
+
+    def assign_final_cutoffs(self, min_cutoff_ms: int, time_ms: int) -> None:
+        auctions = [
+            item
+            for item in self.open_auctions
+            if item.final_cutoff_ms or item.terms.cutoff_ms >= min_cutoff_ms
+        ]
+        auctions.sort(key=Auction.get_first_cutoff_ms)
         final_ms = time_ms + MIN_REOPENING_MS
         for first_ms, group in groupby(auctions, key=Auction.get_first_cutoff_ms):
-            if first_ms >= final_ms:
-                break
             held = list(group)
-            final_ms = max(final_ms, *(item.terms.cutoff_ms + 2 * MIN_NOTICE_MS for item in held))
+            if first_ms >= final_ms and not any(item.held_terms for item in held):
+                continue
+            final_ms = max(
+                final_ms, first_ms, *(item.terms.cutoff_ms + 2 * MIN_NOTICE_MS for item in held)
+            )
             for auction in held:
                 auction.held_terms = auction.held_terms or auction.terms
                 auction.final_cutoff_ms = final_ms
             final_ms += FINAL_CUTOFF_SPACING_MS
-        return Result.APPLIED
 
     def is_held(self, auction: Auction) -> bool:
         first_ms = self.halt_ms + MIN_NOTICE_MS if self.halt_ms else math.inf
@@ -440,11 +482,12 @@ class AuctionModel:
         ):
             book = auction.book
             own = (key for key in book.bids if key[0] == bidder)
-            if keys := {key for key in own if not signer or signer in book.signers[key]}:
+            if keys := [key for key in own if not signer or signer in book.signers[key]]:
                 book.bids = {key: bid for key, bid in book.bids.items() if key not in keys}
-                book.placed_keys -= keys
-                bid_ids = frozenset(bid_id for _, bid_id in keys)
+                book.placed_keys -= set(keys)
+                bid_ids = tuple(bid_id for _, bid_id in keys)
                 revocations.append(Revocation(auction.id, bidder, book.event_count, bid_ids))
+                book.events_hash = hash_sha256(book.events_hash + revocations[-1].encode_fields())
         return revocations
 
     def check_control(self, sender: bytes, auction_id: bytes) -> Result:
@@ -550,10 +593,12 @@ class AuctionModel:
         self.balances[bidder] += self.held[bidder] - hold_cents
         self.held[bidder] = hold_cents
 
-    def compute_hold_cents(self, bidder: bytes, last_ms: float) -> int:
+    def compute_hold_cents(
+        self, bidder: bytes, last_ms: float, excluded: Sequence[Auction] = ()
+    ) -> int:
         """Return the hold that the bidder's auctions with a cutoff up to `last_ms` need."""
         exposure_cents = hold_cents = 0
-        for auction in self.queue:
+        for auction in (item for item in self.queue if item not in excluded):
             if bidder in auction.list_funded_bidders() and auction.terms.cutoff_ms <= last_ms:
                 exposure_cents += auction.exposures[bidder]
                 funds_cents = self.get_limits(auction, bidder)[0] or 0
@@ -562,6 +607,14 @@ class AuctionModel:
 
     def get_later_hold_cents(self, bidder: bytes, time_ms: int) -> int:
         return max(0, self.held[bidder] - self.compute_hold_cents(bidder, time_ms))
+
+    def get_correctable_hold_cents(self, bidder: bytes, time_ms: int) -> int:
+        correctable = self.list_correctable_auctions(bidder, time_ms)
+        return max(0, self.held[bidder] - self.compute_hold_cents(bidder, math.inf, correctable))
+
+    def release_hold(self, bidder: bytes, cents: int) -> None:
+        self.held[bidder] -= cents
+        self.balances[bidder] += cents
 
     def resize_hold(self, bidder: bytes) -> int:
         """Hold exactly what the bidder's auctions can use, and return the number of steps."""
@@ -669,6 +722,7 @@ class AuctionModel:
         if recovery := block.time_votes.recovery:
             self.void_lost_auctions(recovery.lost_sealing_keys, parent_time_ms, events)
         self.offer_grace_for_postponements(header.time_ms)
+        self.repeat_late_resumption(header.time_ms)
         auctions = sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id))
         for _, group in groupby(auctions, key=lambda item: item.book.cutoff_ms):
             self.reach_cutoff(list(group), genesis, block, parent_time_ms, events)

@@ -106,13 +106,20 @@ class LedgerModel:
         """Return whether its signers had authority at each block time in the period."""
         profiles = self.accounts.list_profiles(transaction.sender, start_ms, end_ms)
         auctioneer = self.find_auctioneer(transaction)
-        return all(profile.has_authority(transaction, auctioneer) for profile in profiles)
+        return all(
+            profile.has_authority(transaction, auctioneer)
+            and not any(
+                profile.exceeds_limit(transaction, time_ms) for time_ms in (start_ms, end_ms)
+            )
+            for profile in profiles
+        )
 
-    def find_authorized_copy(self, transaction: Transaction) -> Transaction | None:
+    def find_authorized_copy(self, transaction: Transaction, time_ms: int) -> Transaction | None:
         profile = self.accounts.get_profile(transaction.sender)
         auctioneer = self.find_auctioneer(transaction)
         copies = self.evidence.transaction_copies[transaction.id]
-        return next((item for item in copies if profile.has_authority(item, auctioneer)), None)
+        signed = (item for item in copies if profile.has_authority(item, auctioneer))
+        return next((item for item in signed if not profile.exceeds_limit(item, time_ms)), None)
 
     def change_account(
         self, sender: bytes, operation: KeyOperation | Control, position: Position
@@ -159,7 +166,7 @@ class LedgerModel:
         """`events` are those of the block's remaining successful repayments and postponements."""
         result, time_ms, loans = position.entry.result, position.header.time_ms, self.sealed.loans
         sender, operation = transaction.sender, transaction.operation
-        if not (authorized := self.find_authorized_copy(transaction)):
+        if not (authorized := self.find_authorized_copy(transaction, time_ms)):
             self.unauthorized_ids.add(transaction.id)
         elif failure := self.accounts.find_failure(authorized, result, time_ms):
             return failure

@@ -51,7 +51,12 @@ class Revocation:
     auction_id: bytes
     bidder: bytes
     event_count: int
-    bid_ids: frozenset[int]
+    bid_ids: tuple[int, ...]
+
+    def encode_fields(self) -> bytes:
+        counts = encode_integer(self.event_count, 8) + encode_integer(len(self.bid_ids), 4)
+        ids = b"".join(encode_integer(bid_id, 4) for bid_id in self.bid_ids)
+        return self.auction_id + self.bidder + counts + ids
 
 
 Event = AuctionChange | Settlement | LoanPayment | LoanDefault | Revocation
@@ -95,7 +100,7 @@ def read_event(reader: Reader) -> tuple[bytes, Event | None]:
             reader.read_array(2 + 32 + 8)
         case 10:
             auction_id, bidder, event_count = reader.read_fields("32s32sQ")
-            bid_ids = frozenset(reader.read_list(lambda item: item.read_integer(4)))
+            bid_ids = tuple(reader.read_list(lambda item: item.read_integer(4)))
             event = Revocation(auction_id, bidder, event_count, bid_ids)
         case tag:
             raise FormatError(f"unknown event tag {tag}")
