@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dalton_client::protocol::PAGE_LENGTH;
 use dalton_client::{Client, LookupError, Page};
-use dalton_types::{AuctionId, Loan, LoanId, PublicKey, SealedAuction, Timestamp};
+use dalton_types::{AuctionId, Loan, LoanId, PublicKey, Timestamp};
 use serde::Deserialize;
 
 use crate::encoding::format_json;
@@ -61,12 +61,7 @@ impl Lookup {
             }
             Self::MoneySupply => format_json(client.get_money_supply().await?.value),
             Self::UpgradeState => format_json(client.get_upgrade_state().await?),
-            Self::Auctions => {
-                let fetch_page = |last: Option<&SealedAuction>| {
-                    client.list_sealed_auctions(last.map(Into::into))
-                };
-                format_json(fetch_pages(fetch_page).await?)
-            }
+            Self::Auctions => format_json(client.list_all_sealed_auctions().await?),
             Self::OpenBids { auction_id, bidder } => {
                 format_json(client.list_open_bids(auction_id, bidder).await?)
             }

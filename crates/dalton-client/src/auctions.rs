@@ -9,7 +9,7 @@ use dalton_types::{
 };
 use tokio::time::Instant;
 
-use crate::protocol::{AuctionCursor, Query, StateAnswer, StateQuery, Statement};
+use crate::protocol::{AuctionCursor, PAGE_LENGTH, Query, StateAnswer, StateQuery, Statement};
 use crate::{Client, LookupError, StateAtHeight};
 
 /// How long before the cutoff an honest validator must accept a bid for it to count whoever leads,
@@ -84,7 +84,38 @@ impl Client {
         Ok(self.get_sealed_auction(auction_id).await?.value)
     }
 
-    /// Lists the sealed auctions that the ledger holds, latest cutoff first.
+    /// Lists every sealed auction that the ledger holds throughout the call, latest cutoff first.
+    pub async fn list_all_sealed_auctions(&self) -> Result<Vec<SealedAuction>, LookupError> {
+        // An open auction's cutoff can move, so all pages up to the first closed one need one height.
+        let look_up_open_pages = || async {
+            let validators = self.get_validators();
+            let height = *validators.find_recent_heights().await?.end();
+            let mut auctions = Vec::<SealedAuction>::new();
+            loop {
+                let query = StateQuery::SealedAuctions { after: auctions.last().map(Into::into) };
+                match validators.look_up_signed_statement(Query::State { query, height }).await? {
+                    Ok(Statement::State { answer: StateAnswer::SealedAuctions(page), .. }) => {
+                        auctions.extend(&page);
+                        let has_more = page.len() == PAGE_LENGTH;
+                        if !has_more || page.iter().any(|it| it.summary.closing.is_some()) {
+                            return Some(Ok((auctions, has_more)));
+                        }
+                    }
+                    result => return result.err().map(Err),
+                }
+            }
+        };
+        let (mut auctions, mut has_more) = self.retry_state_lookup(look_up_open_pages).await?;
+        while has_more {
+            let page = self.list_sealed_auctions(auctions.last().map(Into::into)).await?.items;
+            has_more = page.len() == PAGE_LENGTH;
+            auctions.extend(page);
+        }
+        Ok(auctions)
+    }
+
+    /// Returns one page of [`Self::list_all_sealed_auctions`]. An auction whose cutoff moves
+    /// between two calls can be on neither page.
     pub async fn list_sealed_auctions(
         &self,
         after: Option<AuctionCursor>,

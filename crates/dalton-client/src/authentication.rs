@@ -7,13 +7,16 @@ use std::time::SystemTime;
 use dalton_types::{PublicKey, Signer, Timestamp};
 use futures_util::future::BoxFuture;
 
-use crate::connection::{ConnectionError, Transport};
+use crate::configurations::exchange_query;
+use crate::connection::{Connection, ConnectionError, Transport};
 use crate::link::lock_mutex;
-use crate::protocol::{Audience, ReadToken};
+use crate::protocol::{Audience, MAX_TOKEN_LIFETIME_MS, Query, ReadToken, Reply};
+use crate::verifier::{Verifier, VerifyError};
 use crate::{Endpoint, SharedConfigurations};
 
 const TOKEN_LIFETIME_MS: u64 = 300_000;
 const TOKEN_RENEWAL_MS: u64 = 60_000;
+const MAX_CLOCK_LEAD_MS: u64 = MAX_TOKEN_LIFETIME_MS / 2;
 
 pub fn read_system_time_ms() -> Timestamp {
     Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
@@ -106,9 +109,45 @@ impl Authenticator {
     }
 
     /// Discards the token that the node has refused at its time `time_ms`.
-    pub fn correct_http_port(&self, endpoint: &Endpoint, time_ms: u64) {
-        let clock_offset_ms = time_ms.wrapping_sub(read_system_time_ms().0) as i64;
-        let port = HttpPort { clock_offset_ms, token: None };
-        lock_mutex(&self.http_ports).insert(endpoint.address.clone(), port);
+    ///
+    /// That time is unsigned, so it counts only up to [`MAX_CLOCK_LEAD_MS`] after the local clock or
+    /// a certified block. Otherwise a proxy could collect tokens for any future day.
+    pub fn correct_http_port<'a>(
+        &'a self,
+        endpoint: &'a Endpoint,
+        transport: &'a Transport,
+        time_ms: u64,
+    ) -> BoxFuture<'a, Result<(), ConnectionError>> {
+        Box::pin(async move {
+            let now_ms = read_system_time_ms();
+            let mut known_ms = now_ms;
+            if time_ms > now_ms.add_ms(MAX_CLOCK_LEAD_MS).0 {
+                known_ms = now_ms.max(self.fetch_block_time(endpoint, transport).await?);
+            }
+            let time_ms = time_ms.min(known_ms.add_ms(MAX_CLOCK_LEAD_MS).0);
+            let port =
+                HttpPort { clock_offset_ms: time_ms.wrapping_sub(now_ms.0) as i64, token: None };
+            lock_mutex(&self.http_ports).insert(endpoint.address.clone(), port);
+            Ok(())
+        })
+    }
+
+    /// Returns the verified time of the node's latest block. It sends no token.
+    async fn fetch_block_time(
+        &self,
+        endpoint: &Endpoint,
+        transport: &Transport,
+    ) -> Result<Timestamp, ConnectionError> {
+        let plain = Transport { uses_node_key: false, authenticator: None, ..transport.clone() };
+        self.configurations.fetch_proofs(endpoint, &plain).await?;
+        let chain_id = self.configurations.get_latest().chain_id;
+        let mut connection = Connection::open(chain_id, endpoint, &plain).await?;
+        let query = Query::Block { height: None, include_entries: false };
+        let Some(Reply::Block(block)) = exchange_query(&mut connection, query).await? else {
+            return Err(VerifyError::Response("the reply holds no block").into());
+        };
+        let certified =
+            Verifier::new(self.configurations.clone()).verify_header(block.certified)?;
+        Ok(certified.header.time_ms)
     }
 }

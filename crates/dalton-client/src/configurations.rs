@@ -153,12 +153,10 @@ impl SharedConfigurations {
         let mut connection = Connection::open(chain_id, endpoint, transport).await?;
         loop {
             let after_number = self.get_latest().configuration_number;
-            let request =
-                Request::Query { request_id: 0, query: Query::Configurations { after_number } };
-            connection.writer.write_frames(&encode_frame(&request)).await?;
-            let response = timeout(REPLY_TIMEOUT, connection.reader.read_frame()).await;
-            let response = response.map_err(|_| ConnectionError::TimedOut(REPLY_TIMEOUT))??;
-            let Response::Reply { reply: Reply::Configurations(proofs), .. } = response else {
+            let query = Query::Configurations { after_number };
+            let Some(Reply::Configurations(proofs)) =
+                exchange_query(&mut connection, query).await?
+            else {
                 return Err(VerifyError::Response("the reply holds no configuration proofs").into());
             };
             self.append_proofs(&proofs).map_err(VerifyError::from)?;
@@ -168,5 +166,18 @@ impl SharedConfigurations {
             let has_advanced = self.get_latest().configuration_number > after_number;
             require_condition(has_advanced, "the configuration proofs are not the requested ones")?;
         }
+    }
+}
+
+/// Returns `None` if the response is no reply. `connection` must have no other request.
+pub(crate) async fn exchange_query(
+    connection: &mut Connection,
+    query: Query,
+) -> Result<Option<Reply>, ConnectionError> {
+    connection.writer.write_frames(&encode_frame(&Request::Query { request_id: 0, query })).await?;
+    let response = timeout(REPLY_TIMEOUT, connection.reader.read_frame()).await;
+    match response.map_err(|_| ConnectionError::TimedOut(REPLY_TIMEOUT))?? {
+        Response::Reply { reply, .. } => Ok(Some(reply)),
+        _ => Ok(None),
     }
 }

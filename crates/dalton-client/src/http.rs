@@ -323,7 +323,7 @@ impl Target {
             && let Some(time_ms) = parse_header(&response, NODE_TIME_HEADER)
         {
             authenticator.check_node_key(&self.endpoint, &self.transport, node_key).await?;
-            authenticator.correct_http_port(&self.endpoint, time_ms);
+            authenticator.correct_http_port(&self.endpoint, &self.transport, time_ms).await?;
             response = self.send_once(group).await?;
         }
         // The body of an error is omitted, because a proxy's page can quote the credential.

@@ -74,7 +74,7 @@ export const fetchAuctions = async (path) => (await fetchJson(path)).statement.s
 async function listAuctions() {
   const listed = new Map();
   for (let query = ""; ;) {
-    const page = await fetchAuctions(`auctions${query}`);
+    const { height, answer: { sealed_auctions: page } } = (await fetchJson(`auctions${query}`)).statement.state;
     for (const auction of page) listed.set(auction.summary.id, auction);
     const all = [...listed.values()];
     if (page.length < PAGE_LENGTH || countPastAuctions(all) >= pastAuctionCount) {
@@ -82,6 +82,8 @@ async function listAuctions() {
     }
     const { cutoff_ms, id } = page.at(-1).summary;
     query = `?after_cutoff_ms=${cutoff_ms}&after_auction_id=${id}`;
+    // The cutoff of an open auction can move to an earlier page.
+    if (!page.some((auction) => auction.summary.closing)) query += `&height=${height}`;
   }
 }
 

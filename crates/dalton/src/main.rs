@@ -36,6 +36,8 @@ struct Arguments {
     command: Command,
 }
 
+const PIN_ATTRIBUTE: &str = "pin-value=";
+
 fn main() -> ExitCode {
     match Arguments::try_parse() {
         Ok(Arguments { json, command }) => {
@@ -46,11 +48,27 @@ fn main() -> ExitCode {
             }
         }
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
-            let message = error.to_string();
+            let message = redact_pins(error.to_string());
             let error =
                 ExitStatus::Usage.create_error(message.trim_start_matches("error: ").trim());
             Output { is_json: true }.print_error(&error)
         }
+        Err(error) if error.to_string().contains(PIN_ATTRIBUTE) => clap::Error::raw(
+            error.kind(),
+            redact_pins(error.to_string()).trim_start_matches("error: "),
+        )
+        .exit(),
         Err(error) => error.exit(),
     }
+}
+
+/// Removes the PIN of each PKCS #11 URI in an argument or variable, because `clap` quotes them.
+fn redact_pins(mut message: String) -> String {
+    for value in std::env::args_os().chain(std::env::vars_os().map(|(_, value)| value)) {
+        let value = value.to_string_lossy();
+        if let Some(start) = value.find(PIN_ATTRIBUTE) {
+            message = message.replace(&value[start..], &format!("{PIN_ATTRIBUTE}[redacted]"));
+        }
+    }
+    message
 }

@@ -29,7 +29,7 @@ use crate::runtime::Interrupts;
 #[command(next_help_heading = "Submission")]
 pub struct SubmissionArguments {
     /// The sender's key file, or a pkcs11: URI
-    #[arg(long, value_name = "FILE", env = "DALTON_KEY")]
+    #[arg(long, value_name = "FILE", env = "DALTON_KEY", hide_env_values = true)]
     key: PathBuf,
     /// The sending account, if its id is not the key
     #[arg(id = "sending_account", long = "account", value_name = "ID", env = "DALTON_ACCOUNT")]

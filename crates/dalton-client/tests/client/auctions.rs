@@ -284,3 +284,54 @@ async fn an_auction_and_its_bids_are_read_at_one_height() {
         .unwrap();
     assert_eq!(u64::from(bids[0].version), state.height.0);
 }
+
+#[tokio::test]
+async fn a_validator_cannot_withhold_a_revocation() {
+    let omit_revocations = rewrite_contents(|contents| {
+        contents[0].retain_events(|event| event.get_revocation().is_none())
+    });
+    let cluster = Cluster::start_with_faulty_entry(omit_revocations).await;
+    let auction = create_auction(AuctionPhase::Open, 1);
+    commit_activity(&cluster, None, 0, Some(LedgerEvent::AuctionCreated { auction }));
+    let (auction_id, bidder) = (AUCTION_ID, PublicKey([1; 32]));
+    let revocation = BidRevocation { auction_id, bidder, event_count: 0, bid_ids: vec![0] };
+    let reason = VoidReason::Cancelled;
+    let phase = AuctionPhase::Voided { height: Height(3), time_ms: START_TIME_MS, reason };
+    let mut auction = create_auction(phase, 3);
+    auction.summary.events_hash = Digest(AUCTION_ID.0);
+    auction.summary.record_revocation(&revocation, RulesVersion::CURRENT);
+    commit_activity(&cluster, Some(1), 0, Some(LedgerEvent::BidsRevoked { revocation }));
+    commit_activity(&cluster, Some(2), 0, Some(LedgerEvent::AuctionFinished { auction }));
+    let blocks = cluster.create_client().get_auction_history(AUCTION_ID).await.unwrap();
+    assert_eq!(blocks[1].iter_revocations(AUCTION_ID).count(), 1);
+}
+
+/// Each query commits a block, and from height 2 on the earliest cutoff is the latest one.
+#[tokio::test]
+async fn list_has_an_auction_whose_cutoff_moves_between_two_pages() {
+    const AUCTION_COUNT: u8 = PAGE_LENGTH as u8 + 10;
+    let cluster = Cluster::start(&[1; 4]).await;
+    cluster.ledger.commit_empty_blocks(1);
+    cluster.set_all_faults(Fault::rewrite_replies(|mock, reply| {
+        if let Reply::Signed(signed) = reply
+            && let Statement::State { query, height, .. } = signed.statement
+            && let StateQuery::SealedAuctions { after } = query
+        {
+            let mut auctions = Vec::from_iter((0..AUCTION_COUNT).map(|index| {
+                let mut auction = *create_auction(AuctionPhase::Open, 1);
+                let is_moved = index == 0 && height > Height(1);
+                auction.summary.id = AuctionId([index; 32]);
+                auction.summary.cutoff_ms = Timestamp(if is_moved { 1000 } else { index.into() });
+                auction
+            }));
+            auctions.sort_by_key(|auction| std::cmp::Reverse(auction.summary.cutoff_ms));
+            auctions.retain(|it| after.is_none_or(|after| it.summary.cutoff_ms < after.cutoff_ms));
+            auctions.truncate(PAGE_LENGTH);
+            mock.ledger.commit_empty_blocks(1);
+            let answer = StateAnswer::SealedAuctions(auctions);
+            *reply = mock.sign_statement(Statement::State { query, height, answer });
+        }
+    }));
+    let auctions = cluster.create_client().list_all_sealed_auctions().await.unwrap();
+    assert_eq!(auctions.len(), usize::from(AUCTION_COUNT));
+}

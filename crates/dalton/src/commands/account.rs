@@ -86,8 +86,7 @@ async fn get_past_balance(
 ) -> Result<Report> {
     let cents = client.get_balance_at(public_key, time_ms).await.map_err(describe_history_error)?;
     if cents == 0 && has_validators {
-        // Fails for a mistyped account.
-        get_account(client, public_key).await?;
+        check_registration(client, public_key).await?;
     }
     let mut report = Report::new("", json!({}));
     report.add_field("Account", public_key.to_address(), "public_key", public_key);
@@ -99,6 +98,11 @@ async fn get_past_balance(
     );
     report.add_field("Just before", format_time(time_ms), "time_ms", time_ms);
     Ok(report)
+}
+
+/// Fails for a mistyped account, whose history would otherwise be reported as empty.
+pub(super) async fn check_registration(client: &Client, public_key: PublicKey) -> Result<()> {
+    get_account(client, public_key).await.map(drop)
 }
 
 async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {

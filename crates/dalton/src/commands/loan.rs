@@ -112,6 +112,9 @@ async fn list_loans(client: &Client, account: PublicKey) -> Result<Report> {
             break;
         }
     }
+    if loans.is_empty() {
+        super::account::check_registration(client, account).await?;
+    }
     let format_row = |[id, role, status, principal, rate, interest, owed]: [&str; 7]| {
         format!(
             "{id:<70}  {role:<8}  {status:<9}  {principal:>20}  {rate:>8}  {interest:>16}  {owed:>20}\n"

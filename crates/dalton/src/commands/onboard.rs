@@ -46,7 +46,7 @@ pub struct Arguments {
     /// A CSV file with the column public_key, and optionally roles, name, amount and reference
     file: PathBuf,
     /// The operator's key file, or a pkcs11: URI. Repeat it for each owner that must sign
-    #[arg(long, value_name = "FILE", env = "DALTON_KEY", required = true)]
+    #[arg(long, value_name = "FILE", env = "DALTON_KEY", hide_env_values = true, required = true)]
     key: Vec<PathBuf>,
     /// The operator's account, if its id is not the first key
     #[arg(long, value_name = "ID", env = "DALTON_ACCOUNT", value_parser = parse_public_key)]

@@ -81,6 +81,9 @@ impl Arguments {
         bar.enable_steady_tick(Duration::from_millis(200));
         let statement = client.open_statement(account.id, from, until).await;
         let mut statement = statement.map_err(describe_history_error)?;
+        if statement.running.balance_cents == 0 && sources.list_sole_archives()?.is_empty() {
+            super::account::check_registration(&client, account.id).await?;
+        }
         let first_ms = from.max(client.get_context().genesis_header.time_ms);
         bar.set_length(statement.until_ms.get_ms_since(first_ms));
         let (mut text, mut entry_count) = (format.format_start(account.id, &statement), 0);

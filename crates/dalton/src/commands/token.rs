@@ -20,7 +20,7 @@ const MAX_LIFETIME: Duration = Duration::from_millis(MAX_TOKEN_LIFETIME_MS / 2);
 #[command(group = clap::ArgGroup::new("node").required(true).args(["validator", "archive_key"]))]
 pub struct Arguments {
     /// The reader's key file
-    #[arg(long, value_name = "FILE", env = "DALTON_KEY")]
+    #[arg(long, value_name = "FILE", env = "DALTON_KEY", hide_env_values = true)]
     key: PathBuf,
     /// The account for which the key reads, if the key is not the account's id
     #[arg(long, value_name = "ACCOUNT", env = "DALTON_ACCOUNT", value_parser = parse_public_key)]

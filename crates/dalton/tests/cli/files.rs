@@ -108,3 +108,20 @@ fn a_new_chain_needs_stakes_whose_sealing_tolerates_f() {
         format!("node init --new-chain --config a.toml --genesis genesis.json --key 0.key{peers}");
     workspace.assert_error(1, &init, suggestion);
 }
+
+#[test]
+fn usage_errors_and_help_omit_the_pin_of_a_pkcs11_uri() {
+    let (workspace, uri) = (Workspace::new(), "pkcs11:token=bank;object=bidder?pin-value=73'19");
+    for arguments in [
+        &["account", "get", uri][..],
+        &["account", "get", uri, "--json"],
+        &["transfer", "--amount", "1", "--to", uri],
+        &["transfer", "--help"],
+        &["key", "show", uri],
+    ] {
+        let mut command = workspace.create_command(crate::support::PROGRAM);
+        let output = command.args(arguments).env("DALTON_KEY", uri).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!text.is_empty() && !text.contains("73'19"), "{text}");
+    }
+}

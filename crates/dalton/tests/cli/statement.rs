@@ -174,3 +174,25 @@ fn balances_add_up_from_validators_from_an_archive_and_over_http() {
     assert_eq!(past["balance_cents"], lines[0]["balance_cents"]);
     assert_eq!(get_answer("statement/lines?cursor=1-1")["error"]["code"], "invalid_request");
 }
+
+#[test]
+fn repeated_creation_and_unregistered_account_have_their_documented_statuses() {
+    let workspace = Workspace::new();
+    let _testnet = workspace.start_testnet_with(
+        4,
+        |spec| spec.parameters.operator_controls = Some(Default::default()),
+        |_| {},
+    );
+    let create = "auction create --key operator.key --offering 100.00 --direction borrow \
+                  --no-reserve-rate --maturity +2h --reference ON-1 --cutoff";
+    let first = workspace.run_json(0, &format!("{create} +1h"));
+    let repetition = workspace.run_json(3, &format!("{create} 2020-01-01T00:00Z"));
+    assert_eq!(repetition["result"], "auction_already_created");
+    assert_eq!(repetition["auction_id"], first["auction_id"]);
+
+    workspace.run_json(0, "account set-roles --roles auditor bob.key --key operator.key");
+    let account = workspace.generate_key("unregistered");
+    for command in ["account statement --from 2020-01-01T00:00Z", "loan show --account"] {
+        workspace.assert_error(7, &format!("{command} {account} --key bob.key"), "not registered");
+    }
+}

@@ -2,7 +2,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use dalton_client::Client;
-use dalton_client::protocol::PAGE_LENGTH;
 use dalton_types::{
     AuctionId, AuctionReference, AuctionTerms, ClearingTerms, DEFAULT_OPENING_TIMEOUT_MS,
     DayCountBasis, Direction, Operation, OutageRule, Pricing, Proration, PublicKey, SealedAuction,
@@ -115,7 +114,11 @@ impl Arguments {
             let open_ms = self.open.map_or(now_ms, |open| open.resolve(now_ms));
             let cutoff_ms = self.cutoff.resolve(now_ms);
             let terms = self.terms.create_terms(now_ms, open_ms, cutoff_ms)?;
-            terms.validate().map_err(|error| ExitStatus::Usage.create_error(error))?;
+            // The cutoff of a repetition can have passed, and the ledger checks its reference first.
+            let is_late_repetition = terms.reference.is_some() && cutoff_ms <= now_ms;
+            if !is_late_repetition {
+                terms.validate().map_err(|error| ExitStatus::Usage.create_error(error))?;
+            }
             let operation = Operation::CreateAuction { terms: Box::new(terms) };
             let submission = session.send_operation(operation).await?;
             let result = submission.get_certificate().map(|found| found.inclusion.entry.result);
@@ -207,18 +210,9 @@ async fn find_auction_by_reference(
     reference: AuctionReference,
 ) -> Result<Option<SealedAuction>> {
     let is_equal = |own: AuctionReference| own.as_str().eq_ignore_ascii_case(reference.as_str());
-    let mut after = None;
-    loop {
-        let auctions = client.list_sealed_auctions(after).await?.items;
-        let found = auctions.iter().find(|auction| {
-            auction.summary.auctioneer == auctioneer
-                && auction.terms.reference.is_some_and(is_equal)
-        });
-        if found.is_some() || auctions.len() < PAGE_LENGTH {
-            return Ok(found.copied());
-        }
-        after = auctions.last().map(Into::into);
-    }
+    Ok(client.list_all_sealed_auctions().await?.into_iter().find(|auction| {
+        auction.summary.auctioneer == auctioneer && auction.terms.reference.is_some_and(is_equal)
+    }))
 }
 
 fn parse_direction(text: &str) -> Result<Direction> {

@@ -1,7 +1,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use dalton_client::protocol::PAGE_LENGTH;
 use dalton_client::{Client, LookupError, StateAtHeight, files};
 use dalton_types::{AuctionId, AuctionSummary, EventCertificate, Height, OpenBid, SealedAuction};
 use serde_json::json;
@@ -141,14 +140,7 @@ fn describe_bare_cutoff(auction: &AuctionSummary, height: Height) -> Report {
 
 pub async fn list_auctions(connection: &ConnectionArguments) -> Result<Report> {
     let client = connection.create_current_client().await?;
-    let mut auctions: Vec<SealedAuction> = Vec::new();
-    loop {
-        let page = client.list_sealed_auctions(auctions.last().map(Into::into)).await?.items;
-        auctions.extend(&page);
-        if page.len() < PAGE_LENGTH {
-            break;
-        }
-    }
+    let auctions = client.list_all_sealed_auctions().await?;
     let mut text = format!("{:<64}  {:<24}  {:>20}  State\n", "Auction", "Cutoff", "Offering");
     for auction in &auctions {
         text += &format!(
