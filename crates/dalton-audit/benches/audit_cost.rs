@@ -1,6 +1,7 @@
 //! Measures the size of an audit file, and the time to decode and verify it on one thread.
 
 #[path = "../tests/audit/chain.rs"]
+#[expect(dead_code, reason = "the tests use more of the module")]
 mod chain;
 
 use std::time::Instant;
