@@ -201,7 +201,9 @@ impl Driver {
             let submit = || self.machine.submit_transaction(now, transaction);
             let result = match is_held {
                 true => submit(),
-                false => self.account_limits.admit_within_limit(now.monotonic, sender, submit),
+                false => {
+                    self.account_limits.admit_within_limit(now.monotonic, (sender, id), submit)
+                }
             };
             result.map_or_else(AdmissionResult::Refused, |()| AdmissionResult::Accepted)
         }
