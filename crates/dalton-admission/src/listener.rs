@@ -85,7 +85,7 @@ impl ConnectionPermit {
         thread: Thread,
         connection: impl Future,
     ) -> impl Future<Output = ()> {
-        let connection = self.origin.run_task(thread, connection);
+        let connection = self.origin.run_uncounted_task(thread, connection);
         let lifetime = if self.is_refused { REFUSAL_TIMEOUT } else { Duration::MAX };
         async move {
             let _ = timeout(lifetime, self.slot.run_until_evicted(connection)).await;

@@ -15,11 +15,14 @@ use crate::{MemoryReservation, Origin};
 
 /// The most that TLS and HTTP each buffer in one direction.
 const LAYER_BUFFER_BYTES: usize = 64 << 10;
+/// After more input without a request, such as TLS key updates, each read ends the task's turn.
+const MAX_UNPARSED_BYTES_PER_TURN: usize = 32 << 10;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 
 pub struct ClientSocket {
     stream: TcpStream,
     input: UnparsedInput,
+    has_yielded: bool,
     /// Positive while a write is blocked.
     output: MemoryReservation,
 }
@@ -57,7 +60,7 @@ impl ClientSocket {
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
         stream.set_nodelay(true)?;
         let input = UnparsedInput(Arc::new((0, origin.reserve_memory(0)).into()));
-        Ok(Self { stream, input, output: origin.reserve_memory(0) })
+        Ok(Self { stream, input, has_yielded: false, output: origin.reserve_memory(0) })
     }
 
     pub fn get_stream(&self) -> &TcpStream {
@@ -80,6 +83,12 @@ impl AsyncRead for ClientSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        let is_turn_used = self.input.0.lock().0 > MAX_UNPARSED_BYTES_PER_TURN;
+        self.has_yielded = is_turn_used && !self.has_yielded;
+        if self.has_yielded {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let old_length = buffer.filled().len();
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.input.add_bytes(buffer.filled().len() - old_length);

@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use tokio::task::yield_now;
 
 use crate::Origin;
@@ -16,6 +17,9 @@ use crate::Origin;
 const TIME_SLICE: Duration = Duration::from_micros(250);
 /// A poll's duration includes any time for which the operating system has suspended the thread.
 const MAX_SKIPPED_ROUND_COUNT: u128 = 16;
+
+/// About what the runtime and the wait for a turn add to the size of a task.
+const TASK_OVERHEAD_BYTES: usize = 768;
 
 tokio::task_local! {
     static CURRENT_ORIGIN: Origin;
@@ -34,10 +38,27 @@ impl Origin {
         CURRENT_ORIGIN.try_with(Self::clone).ok()
     }
 
-    /// Runs `task` in the turns of the address. Returns `None` if the connection is evicted first.
+    /// Moves `future` to the heap, and counts it against the memory budget while it runs.
+    pub fn box_future<F: Future>(&self, future: F) -> impl Future<Output = F::Output> + use<F> {
+        let memory = self.reserve_memory(size_of::<F>());
+        Box::pin(future).inspect(|_| drop(memory))
+    }
+
+    /// Runs `task` in the turns of the address, and counts it against the memory budget. Returns `None`
+    /// if the connection is evicted first.
     ///
     /// The result must be spawned on `thread`. Awaiting it inside another such task would deadlock.
     pub fn run_task<F: Future>(
+        &self,
+        thread: Thread,
+        task: F,
+    ) -> impl Future<Output = Option<F::Output>> + use<F> {
+        let memory = self.reserve_memory(size_of::<F>() + TASK_OVERHEAD_BYTES);
+        self.run_uncounted_task(thread, task).inspect(|_| drop(memory))
+    }
+
+    /// For a connection's own task, which the limit on connections bounds.
+    pub(crate) fn run_uncounted_task<F: Future>(
         &self,
         thread: Thread,
         task: F,

@@ -1,10 +1,15 @@
 //! The turns and the memory budget of clients' tasks.
 
 use std::cell::Cell;
+use std::future::poll_fn;
+use std::io::Write;
+use std::pin::Pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use dalton_admission::{MEMORY_BUDGET_BYTES, Origin, Origins, Slots, Thread};
+use dalton_admission::{Listener, MEMORY_BUDGET_BYTES, Origin, Origins, Slots, Thread};
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::task::{LocalSet, yield_now};
 
 fn create_origin(origins: &Origins, address_byte: u8) -> Origin {
@@ -36,15 +41,16 @@ async fn a_full_budget_ends_the_tasks_of_the_largest_address_only() {
     let origins = Origins::default();
     let [largest, other] = [1, 2].map(|address_byte| create_origin(&origins, address_byte));
     let _older_memory = other.reserve_memory(MEMORY_BUDGET_BYTES / 8 * 3);
-    let memory = largest.reserve_memory(MEMORY_BUDGET_BYTES / 8 * 5);
     let task = tokio::spawn(largest.run_task(Thread::Http, std::future::pending::<()>()));
+    let free_bytes = MEMORY_BUDGET_BYTES / 8 * 5 - 4096;
+    let memory = largest.reserve_memory(free_bytes);
     yield_now().await;
     assert!(!largest.is_evicted(), "one address may use what is idle");
 
-    let _newer_memory = other.reserve_memory(1);
+    let _newer_memory = other.reserve_memory(4096);
     assert_eq!(task.await.unwrap(), None);
     drop(memory);
-    let _whole_budget = other.reserve_memory(MEMORY_BUDGET_BYTES / 8 * 5 - 1);
+    let _whole_budget = other.reserve_memory(free_bytes);
     assert!(!other.is_evicted());
 }
 
@@ -70,4 +76,26 @@ fn successive_newcomers_find_the_only_idle_holder_among_many() {
     };
     let _holders: Vec<_> = (0..1000).map(acquire_slot).collect();
     assert!((0..4).any(|_| slots.acquire_slot(&create_origin(&origins, 1)).is_some()));
+}
+
+#[tokio::test]
+async fn input_without_a_request_is_read_in_several_turns() {
+    const INPUT_BYTES: usize = 48 << 10;
+    let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut client = std::net::TcpStream::connect(socket.local_addr().unwrap()).unwrap();
+    client.write_all(&[0; INPUT_BYTES]).unwrap();
+    let (mut socket, _permit) =
+        Listener::new(socket, Origins::default(), 1).unwrap().accept_connection().await;
+    socket.get_stream().readable().await.unwrap();
+    let (mut bytes, mut read_bytes) = ([0; 4096], 0);
+    poll_fn(|context| {
+        while let mut buffer = ReadBuf::new(&mut bytes)
+            && Pin::new(&mut socket).poll_read(context, &mut buffer).is_ready()
+        {
+            read_bytes += buffer.filled().len();
+        }
+        Poll::Ready(())
+    })
+    .await;
+    assert!(read_bytes < INPUT_BYTES, "one turn read {read_bytes} bytes");
 }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_admission::{Listener, Origins, Resource, Slots};
+use dalton_admission::{Listener, MEMORY_BUDGET_BYTES, Origin, Origins, Resource, Slots};
 use dalton_archive::{ArchiveError, BlockStream, TransactionLookup};
 
 use dalton_client::tls::TlsAcceptor;
@@ -23,9 +23,9 @@ use dalton_client_protocol::{
 use dalton_http::GatewayConfig;
 use dalton_types::{
     AuctionId, BlockContent, CommittedBlock, Genesis, Height, PublicKey, Refusal,
-    SNAPSHOT_CHUNK_BYTES, Signer, Stake, Timestamp, ValidatorStatus, View,
+    SNAPSHOT_CHUNK_BYTES, Signer, Stake, Timestamp, ValidatorStatus, View, get_encoded_size,
 };
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
@@ -51,6 +51,10 @@ const MAX_STREAMS: usize = 32;
 const MAX_CACHED_AUCTIONEERS: usize = 4096;
 /// A query that waits longer for its turn fails as overloaded.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A stream holds the block that it sends, and those that it has read ahead.
+const BLOCKS_PER_STREAM: usize = 5;
+/// A block in memory has its batches, their decoded transactions and its Merkle tree.
+const BLOCK_SIZE_FACTOR: usize = 3;
 
 struct ArchiveServer {
     context: Arc<Context>,
@@ -114,7 +118,9 @@ pub fn start_server(
             stop_signal.wait_for_stop().await;
             Ok(())
         };
-        let runtime = build_runtime(&mut tokio::runtime::Builder::new_current_thread());
+        // Each blocking thread holds a block, and keeps freed memory in a heap of its own.
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = build_runtime(builder.max_blocking_threads(MAX_CONCURRENT_LOOKUPS));
         let result = runtime.and_then(|runtime| LocalSet::new().block_on(&runtime, serve_clients));
         result.map_err(describe_system_error("start the client server"))
     })
@@ -356,6 +362,7 @@ impl ArchiveServer {
         end_ms: Option<Timestamp>,
     ) -> Result<Infallible, QueryError> {
         let (end_ms, mut is_last) = (end_ms.unwrap_or(Timestamp(u64::MAX)), false);
+        let mut start_slot = Some(self.acquire_lookup_slot(stream.connection).await?);
         let send_pages = async {
             while !is_last {
                 stream.connection.wait_for_output_space().await;
@@ -366,6 +373,7 @@ impl ArchiveServer {
                     MAX_STATEMENT_ENTRIES_PER_PAGE,
                 );
                 let page = self.map_error(page.await)?;
+                start_slot.take();
                 (start, is_last) = (page.next, page.is_last);
                 stream.send_reply(Reply::AccountStatement(page)).await?;
             }
@@ -443,9 +451,12 @@ impl ArchiveServer {
             let query_error = self.handle_error(&error);
             if error.is_damage() { damage_error.clone() } else { query_error }
         };
+        // The reads of a displaced stream continue, so streams must not start faster than they read.
+        let mut start_slot = Some(self.acquire_lookup_slot(connection).await?);
         let send_blocks = async {
-            let mut blocks = open_stream.await.map_err(convert_error)?;
+            let mut blocks = count_block_memory(open_stream.await.map_err(convert_error)?);
             while let Some(block) = blocks.next().await {
+                start_slot.take();
                 send_block(&*block.map_err(convert_error)?).await?;
             }
             Err(QueryError::NotRetained)
@@ -473,6 +484,19 @@ impl ArchiveServer {
             }
         }
     }
+}
+
+/// Counts the blocks that the stream can hold against the memory budget of the current client.
+pub(super) fn count_block_memory(blocks: BlockStream) -> BlockStream {
+    let Some(origin) = Origin::find_current() else { return blocks };
+    let mut memory = origin.reserve_memory(0);
+    let count_block = move |block: &Arc<CommittedBlock>| {
+        let payload_bytes: usize = block.batches.iter().map(|batch| batch.payload.len()).sum();
+        let block_bytes = BLOCK_SIZE_FACTOR * (payload_bytes + get_encoded_size(&block.record));
+        // One stream of the largest blocks must fit the budget.
+        memory.grow_to((BLOCKS_PER_STREAM * block_bytes).min(MEMORY_BUDGET_BYTES / 4));
+    };
+    blocks.inspect_ok(count_block).boxed()
 }
 
 fn describe_block(block: &CommittedBlock, include_entries: bool) -> Block {

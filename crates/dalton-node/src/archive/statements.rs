@@ -15,6 +15,8 @@ use dalton_types::{BookedBalance, ChainContext, Genesis, Height, PublicKey, Time
 use futures_util::TryStreamExt;
 use tokio::sync::Mutex;
 
+use super::server::count_block_memory;
+
 /// A page ends after this many windows.
 const PAGE_WINDOW_COUNT: u64 = 256;
 /// A page or a sum ends with the block at which this time is up.
@@ -57,7 +59,8 @@ impl Statements {
             archive.get_window_number(start.time_ms).max(archive.list_all_windows().start);
         let mut page_end_ms =
             archive.get_window_start(first_window.saturating_add(PAGE_WINDOW_COUNT)).min(end_ms);
-        let mut blocks = archive.stream_account_blocks(account, start.time_ms..page_end_ms)?;
+        let mut blocks =
+            count_block_memory(archive.stream_account_blocks(account, start.time_ms..page_end_ms)?);
         let mut page = PageBuilder::new(start, max_entry_count);
         while let Some(block) = blocks.try_next().await? {
             page.add_block(&block, account);
@@ -153,7 +156,7 @@ impl Statements {
         period: Range<Timestamp>,
     ) -> Result<BookedBalance, ArchiveError> {
         let (started_at, mut time_ms) = (Instant::now(), period.end);
-        let mut blocks = self.archive.stream_account_blocks(account, period)?;
+        let mut blocks = count_block_memory(self.archive.stream_account_blocks(account, period)?);
         while let Some(block) = blocks.try_next().await? {
             let amounts = iter_block_items(&block).map(|(_, item)| item.get_booked_cents(account));
             balance_cents += amounts.sum::<i128>();

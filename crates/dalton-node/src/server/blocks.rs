@@ -213,3 +213,49 @@ impl Blocks {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use dalton_admission::{Origins, Thread};
+    use dalton_storage::{Storage, StorageConfig};
+    use dalton_types::ValidatorIndex;
+    use dalton_types::testing::TestChain;
+    use tokio::task::{LocalSet, spawn_local, yield_now};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_disk_read_overtakes_the_reads_of_another_address() {
+        let (directory, context) = (tempfile::tempdir().unwrap(), TestChain::new(&[1], 0).context);
+        let config = StorageConfig::new(directory.path().join("data"), context, ValidatorIndex(0));
+        Storage::create(&config).unwrap();
+        let (storage, _) = Storage::open(&config, |_| {}).unwrap();
+        let recent = RecentBlocks::new(Height(0));
+        let blocks = Rc::new(Blocks::new(recent, storage.get_reader(), Allowance::default()));
+        let (origins, read_count) = (Origins::default(), Arc::new(AtomicUsize::new(0)));
+        let start_read = |host| {
+            let (blocks, read_count) = (blocks.clone(), read_count.clone());
+            let read = move |_: &_| Ok(read_count.fetch_add(1, Ordering::Relaxed));
+            let task = async move { blocks.read_disk(DiskLane::Queries, read).await };
+            let origin = origins.create_origin([127, 0, 0, host].into(), Instant::now());
+            spawn_local(origin.run_task(Thread::Clients, task))
+        };
+        let count_earlier_reads = async {
+            let busy_lane = blocks.lanes[DiskLane::Queries as usize].acquire().await;
+            let mut last_read = None;
+            for host in [1; 100].into_iter().chain([2]) {
+                last_read = Some(start_read(host));
+                for _ in 0..20 {
+                    yield_now().await;
+                }
+            }
+            drop(busy_lane);
+            last_read.unwrap().await
+        };
+        let count = LocalSet::new().run_until(count_earlier_reads).await.unwrap();
+        assert_eq!(count, Some(Ok(1)));
+    }
+}

@@ -94,7 +94,8 @@ pub trait Service: Sized + 'static {
         let is_started = connection.spawn_query(async move {
             client.wait_for_query_turn().await;
             // Boxed, so that a query that waits for its turn is small.
-            let reply = Box::pin(answer_permitted_query(&*server, &client, query)).await;
+            let reply =
+                client.origin.box_future(answer_permitted_query(&*server, &client, query)).await;
             client.send_reply(request_id, reply.map_or_else(Reply::Failed, |(reply, _)| reply));
         });
         if !is_started {

@@ -3,6 +3,7 @@
 mod archive_urls;
 pub mod fixture;
 mod revocation;
+mod stalled_readers;
 mod walk;
 
 use dalton_client::protocol::{Audience, Query, ReadToken, Reply, Request};

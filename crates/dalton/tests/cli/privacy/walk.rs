@@ -54,7 +54,7 @@ pub fn walk_http_routes(fixture: &Fixture) {
 }
 
 /// Returns a path for each combination of the parameters' values.
-fn list_paths(fixture: &Fixture, route: &str, parameters: &[Value]) -> Vec<String> {
+pub fn list_paths(fixture: &Fixture, route: &str, parameters: &[Value]) -> Vec<String> {
     fn format_all(values: impl IntoIterator<Item: ToString>) -> Vec<String> {
         values.into_iter().map(|value| value.to_string()).collect()
     }
@@ -140,7 +140,7 @@ pub async fn walk_binary_requests(fixture: &Fixture) {
 }
 
 /// Returns every request that reads. `height` is for the state.
-fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
+pub fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
     let (alice, [auction_id, _]) = (fixture.get_account("alice"), fixture.auction_ids);
     let (start_ms, end_ms) = (Timestamp(0), Timestamp(u64::MAX));
     let state_queries = [
