@@ -38,8 +38,12 @@ impl NodeConnection {
         self.0.writer.write_frames(&encode_frame(request)).await
     }
 
+    pub async fn read_response(&mut self) -> io::Result<Response> {
+        self.0.reader.read_frame().await.map_err(io::Error::other)
+    }
+
     pub async fn read_reply(&mut self) -> io::Result<Reply> {
-        match self.0.reader.read_frame().await.map_err(io::Error::other)? {
+        match self.read_response().await? {
             Response::Reply { reply, .. } => Ok(reply),
             Response::Closing { reason } => {
                 Err(io::Error::other(ConnectionError::from_closing(&reason)))

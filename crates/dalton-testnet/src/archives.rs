@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use dalton_client::{Client, Outcome, files};
-use dalton_node::{ArchiveConfig, ReadAccess};
+use dalton_node::{ArchiveConfig, NodeConfig};
 use dalton_types::{
     Approval, ConfigurationChange, ConfigurationUpdate, MAX_ARCHIVE_COUNT, MAX_VALIDATOR_COUNT,
     Operation, PrivateKey, Signer, ValidatorIndex,
@@ -27,7 +27,7 @@ fn describe_error(cause: &dyn std::fmt::Display) -> TestnetError {
 }
 
 impl Layout {
-    /// Adds one archive, each with a store of its own. `adjust_config` can change its
+    /// Adds one archive, each with a store of its own and the validators' `read_access`. `adjust_config` can change its
     /// configuration, and its client address.
     pub fn add_archive(
         &self,
@@ -46,7 +46,7 @@ impl Layout {
         let config = ArchiveConfig {
             genesis_file,
             key_file: KEY_FILE.into(),
-            read_access: Some(ReadAccess::Public),
+            read_access: NodeConfig::load(&self.get_config_file(ValidatorIndex(0)))?.read_access,
             ..Default::default()
         };
         self.write_archive_config(archive, config, adjust_config)?;

@@ -251,7 +251,6 @@ impl Layout {
             for (index, name) in self.iter_validators().zip(&self.manifest.regions) {
                 config.regions.entry(name.clone()).or_default().push(index);
             }
-            config.read_access = Some(dalton_node::ReadAccess::Public);
             // Up to 128 validators share one host.
             config.limits.reserved_memory_mib = 0;
             config.limits.real_time_threads = false;

@@ -113,6 +113,8 @@ impl RunFile {
         ensure!(!plan.has_liars_by_leader_order(), "only `simulate` has first_leaders");
         spec.chain_name = find_chain_name(plan, spec.create_genesis());
         let layout = Layout::create(directory, &spec, |index, config| {
+            // The load generators use neither TLS nor keys.
+            config.read_access = Some(dalton_node::ReadAccess::Public);
             config.dissemination = scenario.dissemination;
             config.verify_all_signatures = scenario.validators.verify_all_signatures;
             config.limits.reserved_memory_mib = scenario.validators.reserved_memory_mib;

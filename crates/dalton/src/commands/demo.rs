@@ -85,7 +85,10 @@ pub async fn run(output: Output) -> Result<Report> {
     testnet.wait_until_committing(STEP_TIMEOUT).await?;
 
     let layout = testnet.get_layout();
-    let client = Client::new(layout.get_context().clone(), ClientConfig::new(endpoints))?;
+    // The auctioneer reads its own book and loans.
+    let reader = Some(std::sync::Arc::new(auctioneer.clone()) as _);
+    let config = ClientConfig { reader, ..ClientConfig::new(endpoints) };
+    let client = Client::new(layout.get_context().clone(), config)?;
     let result = Demo { output, layout, client, auctioneer, bidders }.run_auction().await;
     testnet.check_processes()?;
     let json = result?;

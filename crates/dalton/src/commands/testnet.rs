@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::{Client, ClientConfig, files};
+use dalton_node::ReadAccess;
 use dalton_testnet::{Launcher, Layout, Lifetime, Testnet, TestnetSpec, Topology, query_statuses};
 use dalton_types::{GenesisAccount, MAX_VALIDATOR_COUNT, PrivateKey, Roles, Signer};
 use serde_json::{Value, json};
@@ -167,7 +168,11 @@ impl Settings {
             spec.accounts.push(GenesisAccount { public_key, balance_cents: BALANCE_CENTS, roles });
             (name, key)
         });
-        let layout = Layout::create(directory, &spec, |_, _| {})?;
+        let default =
+            std::env::var_os("DALTON_READ_ACCESS").is_none().then_some(ReadAccess::Public);
+        let read_access = Some(ReadAccess::resolve_setting(default)?);
+        let layout =
+            Layout::create(directory, &spec, |_, config| config.read_access = read_access)?;
         for (name, key) in keys {
             files::save_private_key(&get_key_file(&layout, name), &key)?;
         }

@@ -82,12 +82,16 @@ fn two_owners_onboard_a_bank_that_bids_from_a_module_and_is_recovered() {
     assert_eq!(workspace.run_json(5, theft)["refusal"]["cause"], "frozen");
     submit_approved(&workspace, 0, "recover", "account recover bank.key new.key");
     wait_until("the keys are replaced", || {
-        workspace.run_json(0, &format!("account get {bank}"))["pending_recovery"].is_null()
+        let arguments = ["account", "get", &bank, "--key", "new.key", "--account", &bank];
+        workspace.create_command(PROGRAM).args(arguments).output().unwrap().status.success()
     });
     submit_approved(&workspace, 0, "unfreeze", "account unfreeze bank.key");
     assert_eq!(workspace.run_json(5, theft)["refusal"]["cause"], "unknown_key");
     workspace.run_json(0, "transfer --to operator.key --amount 1 --key new.key --account bank.key");
-    assert_eq!(workspace.run_json(0, &format!("account get {bank}"))["balance_cents"], 399_900);
+    let account =
+        workspace.run_json(0, &format!("account get {bank} --key new.key --account {bank}"));
+    assert_eq!(account["balance_cents"], 399_900);
+    assert!(account["pending_recovery"].is_null());
 }
 
 #[test]

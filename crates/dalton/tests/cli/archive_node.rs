@@ -61,7 +61,17 @@ fn a_killed_archive_resumes_and_serves_a_statement() {
 #[test]
 fn an_archive_alone_serves_an_audit_a_statement_and_a_transaction() {
     let workspace = Workspace::new();
-    let archive = workspace.run_json(0, "testnet start --archives 1")["archives"][0].take();
+    // Without validators, an archive serves accounts' data only with public reads.
+    let mut command = workspace.create_command(PROGRAM);
+    command.env("DALTON_READ_ACCESS", "public").args([
+        "testnet",
+        "start",
+        "--archives=1",
+        "--json",
+    ]);
+    let status: serde_json::Value =
+        serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+    let archive = &status["archives"][0];
     let terms =
         "--offering 60 --reserve-rate 9% --lot 10 --maturity +30d --cutoff +15s --direction borrow";
     let created =

@@ -155,7 +155,8 @@ impl Fixture {
     #[track_caller]
     fn assert_transfer_is_served(&self, index: usize) {
         let (id, address) = (get_text(&self.transfer["transaction_id"]), self.get_address(index));
-        let command = format!("transaction get {id} --archive {address} --timeout 100s");
+        let command =
+            format!("transaction get {id} --key alice.key --archive {address} --timeout 100s");
         assert_eq!(self.workspace.run_json(0, &command)["height"], self.transfer["height"]);
     }
 

@@ -70,7 +70,7 @@ fn sealed_auction_runs_from_creation_to_repayment_and_audit() {
     );
     workspace.run_json(0, &format!("{repay} --amount 15"));
     assert_eq!(
-        workspace.run_json(0, &format!("loan show {loan_id}"))["loan"]["principal_cents"],
+        workspace.run_json(0, &format!("loan show {loan_id} --key alice.key"))["loan"]["principal_cents"],
         2500
     );
     let payment = &workspace.run_json(0, &format!("{repay} --all"))["payments"][0];
@@ -79,9 +79,11 @@ fn sealed_auction_runs_from_creation_to_repayment_and_audit() {
         [&json!(2500), &json!("repaid")]
     );
     assert_eq!(get_balance(&workspace, "operator.key"), 8000);
-    workspace.assert_error(7, &format!("loan show {id}-2"), "no loan");
+    workspace.assert_error(1, &format!("loan show {id}-2 --key alice.key"), "does not exist");
+    let lookup = format!("loan show {id}-2 --key testnet/validator-0/key.json");
+    workspace.assert_error(7, &lookup, "no loan");
 
-    workspace.run_json(0, &format!("auction audit {id} --output audit.bin"));
+    workspace.run_json(0, &format!("auction audit {id} --key operator.key --output audit.bin"));
     drop(testnet);
     let audit = workspace.run_json(0, "auction audit --verify audit.bin --csv book.csv");
     let expected_counts =
@@ -246,7 +248,7 @@ fn cancelled_auction_stays_sealed_across_a_restart_while_its_cutoff_opens_anothe
     let result = workspace.run_json(0, &format!("auction show {id} --certificate result.json"));
     assert_eq!(result["auction"]["phase"]["reason"], "cancelled");
     assert_eq!(result["auction"].get("opening_key"), Some(&Value::Null));
-    workspace.run_json(0, &format!("auction audit {id} --output audit.bin"));
+    workspace.run_json(0, &format!("auction audit {id} --key operator.key --output audit.bin"));
     testnet.stop_all().unwrap();
     workspace.run_json(0, "verify result.json");
     let audit = workspace.run_text(0, "auction audit --verify audit.bin");
@@ -280,7 +282,7 @@ fn postponed_auction_keeps_its_bid_sealed_across_restarts_until_the_new_cutoff()
     let result = workspace.run_json(0, &format!("auction show {id} --wait"));
     assert_eq!(result["auction"]["phase"]["result"]["total_awarded_cents"], 5000);
     assert_eq!(postpone_auction(3, "operator.key", "+2h"), "cutoff_too_near");
-    workspace.run_json(0, &format!("auction audit {id} --output audit.bin"));
+    workspace.run_json(0, &format!("auction audit {id} --key operator.key --output audit.bin"));
     workspace.run_json(0, "auction audit --verify audit.bin");
 }
 
@@ -322,7 +324,7 @@ fn lender_without_funds_rolls_over_after_a_halt_across_the_cutoff_and_a_restart(
     restart_with_clock_offset(&mut testnet, Duration::from_secs(3 * 3600 + 60));
     assert_eq!(get_awarded_cents(&id), 10_000);
     assert_eq!(get_balance(&workspace, "alice.key"), 0);
-    workspace.run_json(0, &format!("auction audit {id} --output audit.bin"));
+    workspace.run_json(0, &format!("auction audit {id} --key operator.key --output audit.bin"));
     testnet.stop_all().unwrap();
     let audit = workspace.run_text(0, "auction audit --verify audit.bin");
     assert!(audit.contains(&first_id) && audit.contains("close after extension 2"), "{audit}");

@@ -226,7 +226,10 @@ fn the_runbook_recovers_from_the_loss_of_three_of_seven_disks_under_load() {
     save_certificate(&workspace.get_path("unapproved.json"), &certificate);
     workspace.assert_error(6, "verify unapproved.json", "a quorum needs 5");
 
-    let auction = workspace.run_json(0, &format!("auction audit {auction_id} --output audit.bin"));
+    let auction = workspace.run_json(
+        0,
+        &format!("auction audit {auction_id} --key testnet/operator.key --output audit.bin"),
+    );
     assert_eq!(auction["auction"]["phase"]["reason"], "shares_lost");
     workspace.run_json(0, create);
     wait_for_archive(&workspace, certificate.block.header.height.0);

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use dalton_audit::AuditFile;
-use dalton_client::{Bid, Client, ClientConfig, Outcome, seal_bids};
+use dalton_client::{Bid, Client, Outcome, seal_bids};
 use dalton_testnet::{Launcher, Testnet, query_statuses, read_system_time_ms};
 use dalton_types::TransactionResult::*;
 use dalton_types::testing::create_auction_terms;
@@ -12,7 +12,7 @@ use dalton_types::*;
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::support::{PROGRAM, TIMEOUT, Workspace};
+use crate::support::{PROGRAM, TIMEOUT, Workspace, create_client_config};
 
 const SETUP_MS: u64 = 8000;
 /// From the first cutoff to the controls, and to each cutoff.
@@ -311,8 +311,7 @@ fn run_exchange(fault: Fault, has_halt: bool) {
     let mut testnet = workspace.start_testnet_with(4, adjust_spec, |_| {});
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let layout = testnet.get_layout();
-        let client =
-            Client::new(layout.get_context().clone(), ClientConfig::new(layout.get_endpoints()));
+        let client = Client::new(layout.get_context().clone(), create_client_config(layout));
         let exchange = Exchange { client: client.unwrap(), operator };
         let race = Box::pin(race_controls(&exchange, &mut testnet, fault, has_halt));
         timeout(2 * TIMEOUT, race).await.unwrap();

@@ -54,7 +54,8 @@ fn two_owners_onboard_a_spreadsheet_and_learn_of_a_reused_reference() {
     for command in ["add-key second.key", "set-threshold 2"] {
         workspace.run_json(0, &format!("account {command} --key exchange.key"));
     }
-    let [first, second, third] = [(); 3].map(|()| generate_address());
+    let first = workspace.generate_address("first.key");
+    let [second, third] = [(); 2].map(|()| generate_address());
     workspace.write_file(
         "a.csv",
         format!(
@@ -66,7 +67,7 @@ fn two_owners_onboard_a_spreadsheet_and_learn_of_a_reused_reference() {
     workspace.run_json(5, "account onboard a.csv --key exchange.key");
     let command = "account onboard a.csv --key exchange.key --key second.key";
     assert_eq!(get_counts(&workspace.run_json(0, command)), [2, 0, 125_050, 0]);
-    let account = workspace.run_json(0, &format!("account get {first}"));
+    let account = workspace.run_json(0, "account get first.key");
     assert_eq!(account["name"], "Müller; Söhne");
     assert_eq!(account["roles"]["auctioneer"], true);
     assert_eq!(account["balance_cents"], 125_050);

@@ -3,14 +3,16 @@
 use std::io::Write;
 use std::net::{Ipv6Addr, SocketAddr, TcpStream};
 
-use dalton_client::{Client, ClientConfig, files};
+use dalton_client::{Client, files};
 use dalton_node::{ArchiveConfig, NodeConfig};
 use dalton_testnet::{Launcher, Testnet, TestnetSpec};
 use dalton_types::{Height, ValidatorIndex};
 use rustix::process::{Signal, kill_process};
 use tokio::runtime::Runtime;
 
-use crate::support::{PROGRAM, Process, TIMEOUT, Workspace, convert_pid, wait_until};
+use crate::support::{
+    PROGRAM, Process, TIMEOUT, Workspace, convert_pid, create_client_config, wait_until,
+};
 
 const THREAD_LIMIT_FILE: &str = "thread-limit";
 const PID_FILE: &str = "pids";
@@ -57,7 +59,7 @@ fn start_with_snapshots(workspace: &Workspace) -> (Testnet, Client) {
         spec.parameters.block_interval_ms = 50;
     };
     let testnet = workspace.start_testnet_with(1, shorten_intervals, |_| {});
-    let config = ClientConfig::new(testnet.get_layout().get_endpoints());
+    let config = create_client_config(testnet.get_layout());
     let client = Client::new(testnet.get_layout().get_context().clone(), config).unwrap();
     (testnet, client)
 }

@@ -42,6 +42,8 @@ impl Workspace {
         command.env("XDG_STATE_HOME", self.get_path("state"));
         command.env_remove("DALTON_ENDPOINTS").env_remove("DALTON_KEY").env_remove("RUST_LOG");
         command.env("SOFTHSM2_CONF", "softhsm2.conf").env_remove("DALTON_ACCOUNT");
+        // The default of everything but `testnet start`.
+        command.env("DALTON_READ_ACCESS", "private");
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
@@ -135,6 +137,14 @@ impl Drop for Workspace {
                 Testnet::new(layout, Lifetime::Detached).and_then(|mut testnet| testnet.stop_all());
         }
     }
+}
+
+/// Returns the configuration of a client that reads everything, with the key of validator 0.
+pub fn create_client_config(layout: &Layout) -> ClientConfig {
+    let config =
+        NodeConfig::load(&layout.get_config_file(dalton_types::ValidatorIndex(0))).unwrap();
+    let reader = Some(std::sync::Arc::new(files::load_private_key(&config.key_file).unwrap()) as _);
+    ClientConfig { reader, ..ClientConfig::new(layout.get_endpoints()) }
 }
 
 pub fn restart_with_clock_offset(testnet: &mut Testnet, offset: Duration) {

@@ -50,7 +50,10 @@ fn certificate_position_survives_sigkill_of_every_validator() {
     workspace.assert_error(1, "testnet start --validators 7", "another size");
     assert_eq!(workspace.run_json(0, "testnet start")["is_resumed"], true);
     let id = get_text(&transfer["transaction_id"]);
-    let found = workspace.run_json(0, &format!("transaction get {id} --certificate again.json"));
+    let found = workspace.run_json(
+        0,
+        &format!("transaction get {id} --key testnet/bob.key --certificate again.json"),
+    );
     assert_eq!(get_position(&found), get_position(&transfer));
     assert_eq!(get_position(&workspace.run_json(0, "verify again.json")), get_position(&transfer));
     assert_eq!(workspace.run_json(0, "account get testnet/bob.key")["balance_cents"], 102_500_007);
@@ -76,19 +79,24 @@ fn transfers_report_each_outcome_with_its_exit_status() {
             "certificate file",
         );
     }
-    let lookup =
-        format!("transaction get {} --certificate paid.json", get_text(&failed["transaction_id"]));
+    let lookup = format!(
+        "transaction get {} --key alice.key --certificate paid.json",
+        get_text(&failed["transaction_id"])
+    );
     assert!(workspace.run_json(0, &lookup)["certificate_error"].is_string());
     assert_eq!(workspace.run_json(0, "account get alice.key")["balance_cents"], 8750);
 
-    let block = workspace.run_json(0, &format!("block get {} --transactions", failed["height"]));
+    let block = workspace
+        .run_json(0, &format!("block get {} --transactions --key alice.key", failed["height"]));
     let index = failed["index"].as_u64().unwrap() as usize;
     assert_eq!(block["transactions"][index]["id"], failed["transaction_id"]);
     let votes = block["time_votes"].as_array().unwrap();
     assert_eq!(votes[votes.len() / 2]["timestamp_ms"], failed["block_time_ms"]);
 
     workspace.generate_key("carol.key");
-    workspace.assert_error(7, "account get carol.key", "not registered");
+    workspace.assert_error(1, "account get carol.key", "access is denied");
+    let lookup = "account get carol.key --key testnet/validator-0/key.json";
+    workspace.assert_error(7, lookup, "not registered");
     let refused = workspace.run_json(5, "transfer --key carol.key --to alice.key --amount 1");
     assert_eq!(refused["status"], "undetermined");
     assert_eq!(refused["refusal"]["reason"], "unknown_sender");

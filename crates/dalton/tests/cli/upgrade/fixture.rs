@@ -2,14 +2,14 @@
 
 use std::path::Path;
 
-use dalton_client::{Client, ClientConfig};
+use dalton_client::Client;
 use dalton_node::NodeConfig;
 use dalton_testnet::{Launcher, Testnet, create_next_build};
 use dalton_types::{BlockHeader, Height, Release, Stake, ValidatorIndex};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
-use crate::support::{PROGRAM, TIMEOUT, Workspace, wait_until};
+use crate::support::{PROGRAM, TIMEOUT, Workspace, create_client_config, wait_until};
 use crate::validator::approve_proposal;
 
 pub const NEXT_BUILD: &str = "next-build";
@@ -42,7 +42,7 @@ impl Fixture {
             |config: &mut NodeConfig| config.endpoints.clear(),
         );
         let (runtime, layout) = (Runtime::new().unwrap(), testnet.get_layout());
-        let config = ClientConfig::new(layout.get_endpoints());
+        let config = create_client_config(layout);
         let client = runtime.block_on(async { Client::new(layout.get_context().clone(), config) });
         Self { testnet, client: client.unwrap(), runtime, release: release.unwrap(), workspace }
     }

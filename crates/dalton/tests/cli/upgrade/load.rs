@@ -5,12 +5,10 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use dalton_client::protocol::{FrameReader, Hello, Request, Response, encode_frame};
-use dalton_client::{Endpoint, files};
+use dalton_client::protocol::{Request, Response};
+use dalton_client::{Endpoint, NodeConnection, files};
 use dalton_testnet::read_system_time_ms;
 use dalton_types::*;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +20,7 @@ const LIFETIME_MS: u64 = 100_000;
 
 #[derive(Clone)]
 struct Sender {
-    chain_id: ChainId,
+    context: Arc<ChainContext>,
     key: PrivateKey,
     auction_id: AuctionId,
     accepted_ids: Arc<Mutex<HashSet<TransactionId>>>,
@@ -37,8 +35,8 @@ impl Load {
     /// Sends the operator's transfers and bids to each validator.
     pub fn start(fixture: &Fixture, auction_id: AuctionId) -> Self {
         let key = files::load_private_key(&fixture.workspace.get_path("operator.key")).unwrap();
-        let chain_id = fixture.client.get_context().chain_id;
-        let sender = Sender { chain_id, key, auction_id, accepted_ids: Arc::default() };
+        let context = fixture.testnet.get_layout().get_context().clone();
+        let sender = Sender { context, key, auction_id, accepted_ids: Arc::default() };
         let mut tasks = JoinSet::new();
         for endpoint in fixture.testnet.get_layout().get_endpoints() {
             let sender = sender.clone();
@@ -74,20 +72,17 @@ impl Load {
 
 impl Sender {
     async fn send_transactions(&self, endpoint: &Endpoint) -> anyhow::Result<Infallible> {
-        let (reader, mut writer) = TcpStream::connect(&endpoint.address).await?.into_split();
-        let hello = Hello::new(self.chain_id, endpoint.validator);
-        let mut frames = FrameReader::new(reader, 1 << 20);
-        writer.write_all(&encode_frame(&hello)).await?;
-        frames.read_hello(&hello).await?;
+        let mut connection =
+            NodeConnection::open(self.context.clone(), endpoint, None, None, None).await?;
         let mut request_id = 0;
         loop {
             request_id += 1;
             let signed = self.create_transaction(endpoint.validator, request_id % 2 == 0);
             let transaction = encode(&signed).into();
             let request = Request::SubmitAcknowledged { request_id, transaction };
-            writer.write_all(&encode_frame(&request)).await?;
+            connection.send_request(&request).await?;
             let is_accepted = loop {
-                match frames.read_frame().await? {
+                match connection.read_response().await? {
                     Response::Accepted { .. } => break true,
                     Response::Refused { .. } => break false,
                     _ => {}
@@ -99,7 +94,7 @@ impl Sender {
     }
 
     fn create_transaction(&self, validator: ValidatorIndex, is_bid: bool) -> Transaction {
-        let Self { chain_id, auction_id, .. } = *self;
+        let (chain_id, auction_id) = (self.context.chain_id, self.auction_id);
         let (sender, version) = (self.key.get_public_key(), TRANSACTION_VERSION);
         let operation = match is_bid {
             true => Operation::Bid { auction_id, bid_id: 1, version: 1, payload: Vec::new() },
