@@ -37,10 +37,10 @@ def wait_until(condition: Callable[[], object], timeout_s: float = 180) -> None:
         time.sleep(0.02)
 
 
-def fetch_json(endpoint: Endpoint, path: str) -> Any:
+def fetch_json(endpoint: Endpoint, path: str, token: str | None = None) -> Any:
     """Returns `None` unless the status is 200."""
     with closing(HTTPConnection(urlsplit(endpoint.address).netloc)) as connection:
-        connection.request("GET", path)
+        connection.request("GET", path, headers={"Dalton-Token": token} if token else {})
         response = connection.getresponse()
         return json.load(response) if response.status == 200 else None
 
@@ -57,16 +57,28 @@ class Cluster:
         self.directory, self.genesis_file = directory, directory / "genesis.json"
         self.pids: list[int] = [validator["pid"] for validator in status["validators"]]
         self.genesis = load_genesis(self.genesis_file)
-        self.endpoints = load_endpoints(directory / "http-endpoints.json")
+        self.endpoints = list(load_endpoints(directory / "http-endpoints.json"))
+        # A client proves its key to an archive only if the URL names the archive's.
+        archives = [index for index, it in enumerate(self.endpoints) if it.validator is None]
+        for number, index in enumerate(archives):
+            key = load_key(directory / f"archive-{number}/key.json").public_key
+            self.endpoints[index] = Endpoint(None, f"{self.endpoints[index].address}#{key.hex()}")
         self.operator = load_key(directory / "operator.key")
         self.alice = load_key(directory / "alice.key")
         self.bob = load_key(directory / "bob.key")
+        # A validator's key reads everything.
+        self.reader = load_key(self.get_key_file(0))
 
     def get_key_file(self, validator: int) -> Path:
         return self.directory / f"validator-{validator}/key.json"
 
     def run_command(self, *arguments: object) -> Any:
         return run_dalton(*arguments, "--genesis", self.genesis_file, directory=self.directory)
+
+    def create_token(self, validator: int) -> str:
+        """Returns the reader's token for that validator."""
+        options = "--key", self.get_key_file(0), "--validator", validator
+        return str(self.run_command("token", *options)["token"])
 
     def create_auction(self, client: Client, notice_ms: int, **changes: Any) -> bytes:
         """The operator borrows 500,000.00."""

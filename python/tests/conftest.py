@@ -10,6 +10,8 @@ from .cluster import Cluster, start_cluster
 # Every node of the tests is on loopback.
 os.environ["NO_PROXY"] = "127.0.0.1,localhost"
 os.environ.pop("no_proxy", None)
+# The default of everything but `testnet start`.
+os.environ["DALTON_READ_ACCESS"] = "private"
 
 
 @pytest.fixture(autouse=True)
@@ -27,5 +29,5 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 @pytest.fixture
 def client(cluster: Cluster) -> Iterator[Client]:
-    with Client.from_files(cluster.genesis_file) as opened_client:
+    with Client.from_files(cluster.genesis_file, key=cluster.reader) as opened_client:
         yield opened_client

@@ -61,6 +61,7 @@ class Request:
     tag: bytes
     request_id: bytes
     content: bytes
+    headers: dict[str, str]
 
     @property
     def kind(self) -> str:
@@ -74,9 +75,9 @@ class Request:
         frames = encode_frames(hello, self.tag + self.request_id + self.content)
         with closing(HTTPConnection(urlsplit(self.upstream.address).netloc)) as connection:
             if self.kind == "submit":
-                connection.request("POST", "/v1/submissions/frames", frames)
+                connection.request("POST", "/v1/submissions/frames", frames, self.headers)
             else:
-                connection.request("GET", f"/v1/frames?requests={frames.hex()}")
+                connection.request("GET", f"/v1/frames?requests={frames.hex()}", None, self.headers)
             responses = read_frames(connection.getresponse())
             assert next(responses) == hello
             for response in responses:
@@ -150,9 +151,10 @@ def relay_request(
     handler.end_headers()
     handler.wfile.write(encode_frames(hello))
     write_lock = threading.Lock()
+    headers = {"Dalton-Token": token} if (token := handler.headers["Dalton-Token"]) else {}
 
     def answer_frame(frame: bytes) -> None:
-        responses = behaviour(Request(upstream, hello, frame[:1], frame[1:9], frame[9:]))
+        responses = behaviour(Request(upstream, hello, frame[:1], frame[1:9], frame[9:], headers))
         # A proof must directly follow its header.
         for group in [responses] if isinstance(responses, list) else zip(responses):
             with write_lock:
@@ -174,7 +176,7 @@ def start_proxy(upstream: Endpoint, kind: str | None, behaviour: Behaviour) -> I
         return behaviour(request)
 
     with start_http_server(lambda handler: relay_request(handler, upstream, filter_request)) as url:
-        yield Endpoint(upstream.validator, url)
+        yield Endpoint(upstream.validator, url + "".join(upstream.address.partition("#")[1:]))
     assert is_used.is_set(), f"the client sent no request of kind {kind}"
 
 
@@ -185,5 +187,5 @@ def connect_through_proxies(
     with ExitStack() as stack:
         proxies = [stack.enter_context(start_proxy(e, None, behaviour)) for e in cluster.endpoints]
         yield stack.enter_context(
-            Client(cluster.genesis, [*proxies, *archives], timeout_s=timeout_s)
+            Client(cluster.genesis, [*proxies, *archives], key=cluster.reader, timeout_s=timeout_s)
         )

@@ -38,7 +38,7 @@ def test_withdrawal_of_an_unplaced_id_is_refused(cluster: Cluster, client: Clien
     with pytest.raises(TransactionError, match="unknown_auction"):
         client.withdraw_bid(key, bytes(32), 0)
     assert client.list_open_bids(auction_id, key.public_key) == [OpenBid(0, 1, False)]
-    with Client.from_files(cluster.genesis_file) as other_client:
+    with Client.from_files(cluster.genesis_file, key=cluster.reader) as other_client:
         assert other_client.withdraw_bid(key, auction_id, 0).result == "withdrawal_applied"
     with pytest.raises(TransactionError, match="stale_bid_version"):
         client.withdraw_bid(key, auction_id, 0)
@@ -51,7 +51,7 @@ def test_stored_bid_is_valid_when_it_is_due(cluster: Cluster, client: Client) ->
     early = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=time_ms + 600_000)
     assert client.submit_transactions(early) == [Undetermined(early[0], ANY, "expiry_too_far")]
     (due,) = client.seal_bids(cluster.alice, auction_id, [BID], send_at_ms=time_ms - 35_000)
-    with Client.from_files(cluster.genesis_file) as other_client:
+    with Client.from_files(cluster.genesis_file, key=cluster.reader) as other_client:
         assert other_client.execute_transaction(Transaction.from_bytes(due.encoding)).id == due.id
 
 
@@ -64,7 +64,7 @@ def seal_old_bid(cluster: Cluster, client: Client, auction_id: bytes) -> Transac
 def test_bid_sealed_long_ago_has_one_id(cluster: Cluster, client: Client) -> None:
     sealed = seal_old_bid(cluster, client, cluster.create_auction(client, DAY_MS))
     committed = client.execute_transaction(sealed)
-    with Client.from_files(cluster.genesis_file) as new_client:
+    with Client.from_files(cluster.genesis_file, key=cluster.reader) as new_client:
         found = new_client.get_transaction(sealed.id)
         resubmitted = new_client.execute_transaction(Transaction.from_bytes(sealed.encoding))
     assert isinstance(found, Committed)

@@ -83,6 +83,7 @@ def connect_to_byzantine_validator(
         with Client(
             cluster.genesis,
             endpoints,
+            key=cluster.reader,
             timeout_s=60 if honest_count == 3 else 3,
             round_trips_s=EQUAL_ROUND_TRIPS_S,
         ) as client:
@@ -162,7 +163,9 @@ def test_submission_commits_despite_a_malformed_body(cluster: Cluster, name: str
 
     with start_http_server(answer_request) as url:
         endpoints = [Endpoint(0, url), *cluster.endpoints[1:]]
-        with Client(cluster.genesis, endpoints, round_trips_s=EQUAL_ROUND_TRIPS_S) as client:
+        with Client(
+            cluster.genesis, endpoints, round_trips_s=EQUAL_ROUND_TRIPS_S, key=cluster.reader
+        ) as client:
             client.execute_transaction(sign_transfer(cluster, client))
     assert bodies
 
@@ -252,7 +255,9 @@ def connect_to_proxies(
         proxies = [stack.enter_context(start_proxy(e, kind, behaviour)) for e, behaviour in pairs]
         endpoints = [*proxies, *cluster.endpoints[len(proxies) :]]
         yield stack.enter_context(
-            Client(cluster.genesis, endpoints, round_trips_s=EQUAL_ROUND_TRIPS_S)
+            Client(
+                cluster.genesis, endpoints, round_trips_s=EQUAL_ROUND_TRIPS_S, key=cluster.reader
+            )
         )
 
 

@@ -185,7 +185,12 @@ def connect_after_pruning(
 ) -> Iterator[Client]:
     with (
         start_proxy(history.cluster.endpoints[0], None, deny_history) as validator,
-        Client(history.cluster.genesis, [validator, *archives], timeout_s=timeout_s) as client,
+        Client(
+            history.cluster.genesis,
+            [validator, *archives],
+            timeout_s=timeout_s,
+            key=history.cluster.reader,
+        ) as client,
     ):
         yield client
 
@@ -266,7 +271,7 @@ def test_large_pruned_resubmission_needs_few_lookups_at_validators(history: Hist
 
     with (
         start_proxy(cluster.endpoints[0], None, record_lookup) as validator,
-        Client(cluster.genesis, [validator, cluster.endpoints[1]]) as client,
+        Client(cluster.genesis, [validator, cluster.endpoints[1]], key=cluster.reader) as client,
     ):
         committed, *outcomes = client.submit_transactions([history.committed, *unsent])
     assert isinstance(committed, Committed)

@@ -50,13 +50,15 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 @pytest.mark.parametrize("is_json", [False, True])
 def test_exchange_day(cluster: Cluster, client: Client, hsm_key: PrivateKey, is_json: bool) -> None:
+    token = cluster.create_token(0)
+
     def submit_transaction(transaction: Transaction) -> bytes:
         if is_json:
             body = json.dumps({"transaction": transaction.encoding.hex(), "wait_ms": 60_000})
             with urlopen(f"{endpoint.address}/v1/transactions", body.encode()) as response:
                 entry = json.load(response)["certificate"]["inclusion"]["entry"]
             assert entry["result"] in ("applied", "bid_in_time")
-            stored = fetch_json(endpoint, f"/v1/transactions/{entry['id']}")["transaction"]
+            stored = fetch_json(endpoint, f"/v1/transactions/{entry['id']}", token)["transaction"]
             assert stored["body"]["operation"]["kind"] == transaction.body.operation.KIND
         else:
             client.execute_transaction(transaction)
@@ -102,7 +104,9 @@ def test_exchange_day(cluster: Cluster, client: Client, hsm_key: PrivateKey, is_
     supply = fetch_json(endpoint, "/v1/money/supply")["statement"]["state"]["answer"]
     assert supply["money_supply"]["redeemed_cents"] == "300"
     assert client.get_money_supply().issued_cents == cents
-    profile = fetch_json(endpoint, f"/v1/accounts/{bank.hex()}/profile")["statement"]["state"]
+    profile = fetch_json(endpoint, f"/v1/accounts/{bank.hex()}/profile", token)["statement"][
+        "state"
+    ]
     assert profile["answer"]["account_profiles"][0]["name"] == "First Bank"
     account = client.get_account(bank)
     assert account is not None

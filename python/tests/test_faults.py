@@ -28,7 +28,10 @@ from .test_exactly_once import deny_history
 
 
 def test_client_fails_over_and_resubmits_after_an_outage(tmp_path: Path) -> None:
-    with start_cluster(tmp_path) as cluster, Client.from_files(cluster.genesis_file) as client:
+    with (
+        start_cluster(tmp_path) as cluster,
+        Client.from_files(cluster.genesis_file, key=cluster.reader) as client,
+    ):
         recipient, blocks = cluster.bob.public_key, client.stream_blocks(1)
         heights = [next(blocks).header.height]
         os.kill(cluster.pids[0], signal.SIGKILL)
@@ -70,7 +73,10 @@ def set_stake(cluster: Cluster, validator: int, stake: int) -> None:
 
 
 def test_client_follows_validator_set_changes(tmp_path: Path) -> None:
-    with start_cluster(tmp_path) as cluster, Client.from_files(cluster.genesis_file) as client:
+    with (
+        start_cluster(tmp_path) as cluster,
+        Client.from_files(cluster.genesis_file, key=cluster.reader) as client,
+    ):
         recipient = cluster.bob.public_key
         early = client.send_transfer(cluster.alice, recipient, amount_cents=1)
         set_stake(cluster, 3, 2)
@@ -81,11 +87,13 @@ def test_client_follows_validator_set_changes(tmp_path: Path) -> None:
         client.verifier.verify_transaction(early.certificate, early.id)
 
         # Validators 0 and 1 had half of the stake, and now have less than a third.
-        with Client(cluster.genesis, cluster.endpoints[:2], timeout_s=3) as minority_client:
+        with Client(
+            cluster.genesis, cluster.endpoints[:2], timeout_s=3, key=cluster.reader
+        ) as minority_client:
             with pytest.raises(UnavailableError, match="not conclusive"):
                 minority_client.get_account(recipient)
             assert minority_client.verifier.get_configuration().number == 2
-        with Client.from_files(cluster.genesis_file) as new_client:
+        with Client.from_files(cluster.genesis_file, key=cluster.reader) as new_client:
             assert any(block.header.height == late.height for block in new_client.stream_blocks(1))
             assert new_client.get_account(recipient) == Account(100_000_002, Roles())
 
@@ -97,7 +105,7 @@ def test_archive_serves_history_that_validators_have_pruned(tmp_path: Path) -> N
         archive = cluster.endpoints[1]
         with (
             start_proxy(cluster.endpoints[0], None, deny_history) as validator,
-            Client(cluster.genesis, [validator, archive]) as client,
+            Client(cluster.genesis, [validator, archive], key=cluster.reader) as client,
         ):
             found = client.get_transaction(transfer.id)
             assert isinstance(found, Committed)

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import ANY, Mock, patch
@@ -64,10 +64,20 @@ def test_unknown_auction_has_no_result_and_no_settlement(cluster: Cluster, clien
         client.get_settlement(bytes(32), cluster.alice.public_key)
 
 
-def test_archived_blocks_decide_a_settlement(cluster: Cluster, client: Client) -> None:
-    auction_id = cluster.create_auction(client, 8_000)
-    client.place_bid(cluster.alice, auction_id, Bid(amount_cents=10_000, rate_ppm=0))
-    client.wait_for_result(auction_id)
+@pytest.fixture
+def public_cluster(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Cluster]:
+    monkeypatch.setenv("DALTON_READ_ACCESS", "public")
+    with start_cluster(tmp_path) as started_cluster:
+        yield started_cluster
+
+
+def test_archived_blocks_decide_a_settlement(public_cluster: Cluster) -> None:
+    """A validator stands in for the archive, and would refuse a token for one."""
+    cluster = public_cluster
+    with Client.from_files(cluster.genesis_file) as client:
+        auction_id = cluster.create_auction(client, 8_000)
+        client.place_bid(cluster.alice, auction_id, Bid(amount_cents=10_000, rate_ppm=0))
+        client.wait_for_result(auction_id)
 
     def deny_history(request: Request) -> Iterable[bytes]:
         is_history = request.kind in HISTORY_KINDS
@@ -184,11 +194,11 @@ def test_new_client_counts_unsigned_answers_with_current_stakes(tmp_path: Path) 
         set_stake(cluster, 3, 7)
         endpoints, transfers = cluster.endpoints[3:], [Transfer(cluster.bob.public_key, 1)]
         (unsent,) = client.sign_transactions(PrivateKey.generate(), transfers, lifetime_ms=110_000)
-        with Client(cluster.genesis, endpoints) as new_client:
+        with Client(cluster.genesis, endpoints, key=cluster.reader) as new_client:
             assert new_client.get_transaction(unsent.id) == Pending()
-        with Client(cluster.genesis, endpoints) as new_client:
+        with Client(cluster.genesis, endpoints, key=cluster.reader) as new_client:
             assert new_client.get_settlement(auction_id, cluster.bob.public_key) is None
-        with Client(cluster.genesis, endpoints) as new_client:
+        with Client(cluster.genesis, endpoints, key=cluster.reader) as new_client:
             expected = Undetermined(unsent, ANY, "unknown_sender")
             assert new_client.submit_transactions([unsent]) == [expected]
 

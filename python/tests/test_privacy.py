@@ -7,16 +7,11 @@ import pytest
 from dalton_ledger import AccessError, Client
 from dalton_ledger.events import BidderSettled
 
-from .cluster import BID, BID_LADDER, Cluster, run_dalton, start_cluster
+from .cluster import BID, BID_LADDER, start_cluster
 
 
 def test_a_client_reads_only_the_account_of_its_key(tmp_path: Path) -> None:
-    with start_cluster(tmp_path) as public_cluster:
-        directory = public_cluster.directory
-        run_dalton("testnet", "stop", "--directory", directory)
-        for path in directory.glob("validator-*/config.toml"):
-            path.write_text(path.read_text().replace('read_access = "public"', ""))
-        cluster = Cluster(directory, run_dalton("testnet", "start", "--directory", directory))
+    with start_cluster(tmp_path) as cluster:
         alice = cluster.alice.public_key
         with (
             Client(cluster.genesis, cluster.endpoints) as operator_client,

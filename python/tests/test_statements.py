@@ -13,7 +13,7 @@ from .cluster import BID, DAY_MS, Cluster, start_cluster
 def test_a_stream_and_a_statement_list_the_same_entries(tmp_path: Path) -> None:
     with (
         start_cluster(tmp_path, "--archives", 1) as cluster,
-        Client.from_files(cluster.genesis_file) as client,
+        Client.from_files(cluster.genesis_file, key=cluster.reader) as client,
     ):
         alice = cluster.alice.public_key
         stream = client.stream_account(alice)

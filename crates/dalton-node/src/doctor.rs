@@ -173,7 +173,11 @@ async fn check_client_port(
     let query = async {
         match &tls {
             Some(check) => fetch_status(check.connect_to_listener().await?.0, hello).await,
-            None => fetch_status(TcpStream::connect(local_address).await?, hello).await,
+            None => {
+                let socket = TcpStream::connect(local_address).await?;
+                fetch_status(dalton_client::tls::start_node_key_session(socket).await?.0, hello)
+                    .await
+            }
         }
     };
     findings.push(

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use dalton_client::protocol::{Query, QueryError, Reply, Request, Response, encode_frame};
 use dalton_types::{AuctionId, Height, Operation, Refusal, Signature, Transaction};
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::harness::{Cluster, RawConnection, encode_submission, get_unix_time_ms, wait_until};
@@ -184,10 +183,11 @@ async fn a_submission_displaces_the_pending_ones_of_the_largest_address_which_st
 
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
-    let mut socket = socket.connect(cluster.configs[0].client_listen_address).await.unwrap();
+    let socket = socket.connect(cluster.configs[0].client_listen_address).await.unwrap();
+    let mut other = cluster.create_connector().log_in(socket, largest.hello.validator).await;
     transfers.push(cluster.sign_transfer(2));
     let submission = encode_submission(0, &transfers[transfers.len() - 1]);
-    socket.write_all(&[encode_frame(&largest.hello), submission].concat()).await.unwrap();
+    other.send_bytes(&submission).await;
     let response = largest.read_response().await;
     assert!(matches!(response, Response::Closing { .. }), "{response:?}");
     drop(pause_guard);

@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use dalton_client::protocol::{
-    FrameReader, Hello, MAX_RESPONSE_BYTES, Query, Reply, Request, RequestId, Response,
-    encode_frame,
+    Audience, FrameReader, Hello, MAX_RESPONSE_BYTES, Query, ReadToken, Reply, Request, RequestId,
+    Response, encode_frame,
 };
+use dalton_client::tls::{export_session_id, start_node_key_session};
 use dalton_client::{Client, ClientConfig, Endpoint, Outcome, SharedConfigurations, files};
 use dalton_node::{Node, NodeConfig, NodeError, NodeOptions, PeerConfig, WrapValidator, init_node};
 use dalton_types::testing::TestChain;
@@ -17,9 +18,8 @@ use dalton_types::{
     TransactionCertificate, ValidatorIndex, ValidatorStatus,
 };
 use tempfile::TempDir;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 pub const ACCOUNT_COUNT: usize = 8;
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -106,7 +106,6 @@ impl Cluster {
             config.peer_listen_address = peer_sockets[index].local_addr().unwrap();
             config.client_listen_address = client_listeners[index].local_addr().unwrap();
             config.peers = peers.clone().collect();
-            config.read_access = Some(dalton_node::ReadAccess::Public);
             config.limits.min_free_disk_mib = 0;
             // The validators of all concurrent tests share this process.
             config.limits.real_time_threads = false;
@@ -173,10 +172,20 @@ impl Cluster {
         endpoints.collect()
     }
 
+    /// Returns a key that reads everything: that of the first running validator.
+    pub fn load_reader(&self) -> Arc<dyn Signer> {
+        let index = self.nodes.iter().position(Option::is_some).unwrap_or(0);
+        Arc::new(files::load_private_key(&self.configs[index].key_file).unwrap())
+    }
+
+    pub fn create_client_config(&self) -> ClientConfig {
+        let reader = Some(self.load_reader());
+        ClientConfig { reader, ..ClientConfig::new(self.list_running_endpoints()) }
+    }
+
     /// Returns a client of the running validators.
     pub fn create_client(&self) -> Client {
-        Client::new(self.chain.context.clone(), ClientConfig::new(self.list_running_endpoints()))
-            .unwrap()
+        Client::new(self.chain.context.clone(), self.create_client_config()).unwrap()
     }
 
     pub fn sign_transfer(&self, sender: usize) -> Transaction {
@@ -198,25 +207,15 @@ impl Cluster {
         submissions.join_all().await
     }
 
-    /// Opens a socket and sends nothing.
+    /// Opens a TLS session and sends nothing.
     pub async fn open_socket(&self, index: usize) -> RawConnection {
-        self.open_socket_to(self.configs[index].client_listen_address, ValidatorIndex(index as u16))
-            .await
+        let socket = TcpStream::connect(self.configs[index].client_listen_address).await.unwrap();
+        self.create_connector().start_session(socket, ValidatorIndex(index as u16)).await
     }
 
-    async fn open_socket_to(&self, address: SocketAddr, index: ValidatorIndex) -> RawConnection {
-        let stream = TcpStream::connect(address).await.unwrap();
-        stream.set_nodelay(true).unwrap();
-        let (reader, writer) = stream.into_split();
-        let hello = Hello::new(self.chain.context.chain_id, index);
-        let frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
-        RawConnection {
-            hello,
-            frames,
-            writer,
-            configurations: self.configurations.clone(),
-            header: None,
-        }
+    pub fn create_connector(&self) -> Connector {
+        let (context, configurations) = (self.chain.context.clone(), self.configurations.clone());
+        Connector { context, configurations, reader: self.load_reader() }
     }
 
     pub async fn open_connection(&self, index: usize) -> RawConnection {
@@ -225,10 +224,7 @@ impl Cluster {
     }
 
     pub async fn connect_to(&self, address: SocketAddr, index: ValidatorIndex) -> RawConnection {
-        let mut connection = self.open_socket_to(address, index).await;
-        connection.send_bytes(&encode_frame(&connection.hello)).await;
-        await_with_timeout(connection.frames.read_hello(&connection.hello)).await.unwrap();
-        connection
+        self.create_connector().log_in(TcpStream::connect(address).await.unwrap(), index).await
     }
 
     pub async fn wait_for_status(
@@ -296,10 +292,45 @@ pub fn encode_submission(request_id: RequestId, transaction: &Transaction) -> Ve
     encode_frame(&Request::Submit { request_id, transaction })
 }
 
+/// Opens raw connections with TLS and the key of the cluster's reader.
+pub struct Connector {
+    context: Arc<dalton_types::ChainContext>,
+    configurations: SharedConfigurations,
+    reader: Arc<dyn Signer>,
+}
+
+impl Connector {
+    async fn start_session(&self, socket: TcpStream, index: ValidatorIndex) -> RawConnection {
+        socket.set_nodelay(true).unwrap();
+        let (stream, _) = await_with_timeout(start_node_key_session(socket)).await.unwrap();
+        let session_id = export_session_id(stream.get_ref().1).unwrap();
+        let (reader, writer) = tokio::io::split(stream);
+        RawConnection {
+            hello: Hello::new(self.context.chain_id, index),
+            session_id,
+            frames: FrameReader::new(Box::new(reader), MAX_RESPONSE_BYTES),
+            writer: Box::new(writer),
+            configurations: self.configurations.clone(),
+            header: None,
+        }
+    }
+
+    pub async fn log_in(&self, socket: TcpStream, index: ValidatorIndex) -> RawConnection {
+        let mut connection = self.start_session(socket, index).await;
+        connection.send_bytes(&encode_frame(&connection.hello)).await;
+        await_with_timeout(connection.frames.read_hello(&connection.hello)).await.unwrap();
+        let audience = Audience::TlsSession(connection.session_id);
+        let token = ReadToken::sign(&self.context, &*self.reader, audience);
+        connection.send_bytes(&encode_frame(&Request::Authenticate(token.into()))).await;
+        connection
+    }
+}
+
 pub struct RawConnection {
     pub hello: Hello,
-    pub frames: FrameReader<OwnedReadHalf>,
-    pub writer: OwnedWriteHalf,
+    session_id: [u8; 32],
+    pub frames: FrameReader<Box<dyn AsyncRead + Send + Sync + Unpin>>,
+    pub writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
     configurations: SharedConfigurations,
     header: Option<Arc<CertifiedHeader>>,
 }
@@ -307,6 +338,7 @@ pub struct RawConnection {
 impl RawConnection {
     pub async fn send_bytes(&mut self, bytes: &[u8]) {
         await_with_timeout(self.writer.write_all(bytes)).await.unwrap();
+        await_with_timeout(self.writer.flush()).await.unwrap();
     }
 
     pub async fn read_response(&mut self) -> Response {

@@ -40,7 +40,11 @@ impl Cluster {
 
     /// Returns once the validator is healthy.
     pub async fn connect_http(&self, index: usize, tls: Option<&ClientTls>) -> HttpClient {
-        let mut client = HttpClient::connect(self.get_http_address(index), tls).await;
+        let mut client = HttpClient::connect(self.get_http_address(index), tls).await.with_token(
+            self,
+            dalton_types::ValidatorIndex(index as u16),
+            self.chain.genesis.validators[index].public_key,
+        );
         wait_until(async || client.get_json("/v1/health").await.0 == 200).await;
         client
     }

@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use dalton_client::files::{self, CertificateFile};
+use dalton_client::protocol::{Audience, ReadToken, TOKEN_HEADER};
 use dalton_client::tls::ClientTls;
-use dalton_types::Transaction;
+use dalton_types::{PublicKey, Transaction, ValidatorIndex};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{SendRequest, handshake};
@@ -16,11 +17,14 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
-use crate::harness::await_with_timeout;
+use crate::harness::{Cluster, await_with_timeout, get_unix_time_ms};
 
 static DOCUMENT: LazyLock<Value> = LazyLock::new(dalton_http::create_openapi_document);
 
-pub struct HttpClient(SendRequest<Full<Bytes>>);
+pub struct HttpClient {
+    sender: SendRequest<Full<Bytes>>,
+    token: Option<ReadToken>,
+}
 
 impl HttpClient {
     pub async fn connect(address: SocketAddr, tls: Option<&ClientTls>) -> Self {
@@ -41,12 +45,23 @@ impl HttpClient {
     ) -> Self {
         let (sender, connection) = handshake(TokioIo::new(stream)).await.unwrap();
         tokio::spawn(connection);
-        Self(sender)
+        Self { sender, token: None }
     }
 
-    pub async fn send_request(&mut self, request: Request<Full<Bytes>>) -> Response<Incoming> {
-        await_with_timeout(self.0.ready()).await.unwrap();
-        await_with_timeout(self.0.send_request(request)).await.unwrap()
+    /// Later requests carry a token of the cluster's reader, for the node with this index and key.
+    pub fn with_token(self, cluster: &Cluster, index: ValidatorIndex, node_key: PublicKey) -> Self {
+        let expiry_ms = get_unix_time_ms().add_ms(3_600_000);
+        let audience = Audience::HttpPort { index, node_key, expiry_ms };
+        let token = ReadToken::sign(&cluster.chain.context, &*cluster.load_reader(), audience);
+        Self { token: Some(token), ..self }
+    }
+
+    pub async fn send_request(&mut self, mut request: Request<Full<Bytes>>) -> Response<Incoming> {
+        if let Some(token) = self.token {
+            request.headers_mut().insert(TOKEN_HEADER, token.to_string().parse().unwrap());
+        }
+        await_with_timeout(self.sender.ready()).await.unwrap();
+        await_with_timeout(self.sender.send_request(request)).await.unwrap()
     }
 
     /// Returns the status and the body.

@@ -183,8 +183,11 @@ async fn a_genesis_key_that_is_added_again_at_another_index_starts_on_an_empty_d
 #[tokio::test]
 async fn old_clients_follow_the_replacement_of_every_genesis_validator() {
     let mut cluster = Cluster::start(4).await;
-    let (client, load) = (cluster.create_client(), Load::start(&cluster));
-    let mut stream = client.stream_blocks(Height(1), false);
+    // A removed validator's key reads nothing.
+    let reader = Some(std::sync::Arc::new(cluster.chain.account_keys[2].clone()) as _);
+    let config = dalton_client::ClientConfig { reader, ..cluster.create_client_config() };
+    let client = Client::new(cluster.chain.context.clone(), config).unwrap();
+    let (mut stream, load) = (client.stream_blocks(Height(1), false), Load::start(&cluster));
     cluster.add_standbys(&client, 4..8).await;
     cluster
         .commit_update(

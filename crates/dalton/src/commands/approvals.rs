@@ -11,7 +11,7 @@ use dalton_types::{ChainContext, Operation};
 use super::update_check::check_update;
 use crate::connection::ConnectionArguments;
 use crate::format::{describe_proposal, format_path, format_time};
-use crate::output::{ExitStatus, Output, Report};
+use crate::output::{Output, Report};
 use crate::runtime::Interrupts;
 use crate::submission::{Submission, choose_certificate_path};
 
@@ -106,16 +106,6 @@ impl SubmitArguments {
         let result = interrupts.run_until_signal(outcome).await;
         let submission =
             Submission::Sent { transaction: Box::new(transaction), certificate_path, result };
-        let is_committed = submission.get_certificate().is_some();
-        let mut report = submission.create_report(&client);
-        if !is_committed {
-            report.status = ExitStatus::Undetermined;
-            report.json["proposal_expiry_ms"] = expiry_ms.0.into();
-            report.text += &format!(
-                "\nAnother transaction may have executed the proposal, or can until {expiry}. \
-                 Submitting these files again is safe; a new proposal is not."
-            );
-        }
-        Ok(report)
+        Ok(submission.create_report(&client))
     }
 }

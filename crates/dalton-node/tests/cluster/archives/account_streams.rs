@@ -95,8 +95,15 @@ async fn a_bounded_stream_of_an_idle_account_ends_without_a_heartbeat() {
     let fixture = Fixture::create(&[], 500, false).await;
     let (context, endpoints) =
         (fixture.cluster.chain.context.clone(), fixture.cluster.list_running_endpoints());
-    let mut connection =
-        NodeConnection::open(context, &endpoints[0], None, None, None).await.unwrap();
+    let mut connection = NodeConnection::open(
+        context,
+        &endpoints[0],
+        None,
+        None,
+        Some(fixture.cluster.load_reader()),
+    )
+    .await
+    .unwrap();
     let (account, start_ms) = (fixture.get_sender(), get_unix_time_ms().add_ms(200));
     let (start, end_ms) = (start_ms.into(), Some(start_ms.add_ms(200)));
     connection
@@ -144,13 +151,19 @@ async fn a_validator_cannot_hide_delay_or_forge_an_entry() {
         );
         let tls = ServerTls::new(&fixture.cluster.chain.validator_keys[0], context.chain_id, None);
         let hello = Hello::new(context.chain_id, endpoints[0].validator);
-        let relay = tokio::spawn(relay_replies((listener, tls), address, hello, rewrite_reply));
+        let relay = tokio::spawn(relay_replies(
+            (listener, tls),
+            address,
+            (fixture.cluster.create_connector(), hello),
+            rewrite_reply,
+        ));
         // The liar is the nearest validator.
         let get_round_trip = |index: dalton_types::ValidatorIndex| {
             (index, Duration::from_millis(1 + 50 * u64::from(index.0)))
         };
         let round_trips = endpoints.iter().map(|it| get_round_trip(it.validator)).collect();
-        let config = ClientConfig { round_trips, ..ClientConfig::new(endpoints) };
+        let config =
+            ClientConfig { round_trips, endpoints, ..fixture.cluster.create_client_config() };
         let client = Client::new(context.clone(), config).unwrap();
         let mut stream = client.stream_account(fixture.get_sender(), start);
         expected.extend(fixture.commit_transfers(2, 0).await);
@@ -173,7 +186,12 @@ async fn an_archive_cannot_change_a_balance_or_omit_a_payment_unnoticed() {
     let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
     let start_relay = |index, listener: &TcpListener, rewrite_reply: fn(&mut Reply)| {
         let port = (listener.try_clone().unwrap(), fixture.create_server_tls(index));
-        tokio::spawn(relay_replies(port, fixture.get_address(0), hello, rewrite_reply))
+        tokio::spawn(relay_replies(
+            port,
+            fixture.get_address(0),
+            (fixture.cluster.create_connector(), hello),
+            rewrite_reply,
+        ))
     };
     start_relay(0, &registered, |reply| {
         if let Reply::AccountStatement(page) = reply {

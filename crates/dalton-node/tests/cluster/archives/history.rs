@@ -113,8 +113,9 @@ async fn a_validator_without_a_disk_starts_from_peers_or_from_an_archived_snapsh
 async fn a_validator_streams_whole_blocks_to_registered_archives_only() {
     let fixture = Fixture::start(&["a"], 2000, false).await;
     let read_record = async |key: &dalton_types::PrivateKey| {
-        let client = fixture.cluster.create_client();
-        client.set_default_reader(std::sync::Arc::new(key.clone()));
+        let reader = Some(std::sync::Arc::new(key.clone()) as _);
+        let config = ClientConfig { reader, ..fixture.cluster.create_client_config() };
+        let client = Client::new(fixture.cluster.chain.context.clone(), config).unwrap();
         let endpoint = fixture.cluster.list_running_endpoints().remove(0);
         let selection = DataSelection::Blocks { first_height: Height(1) };
         client.open_data_stream(endpoint, selection).await?.read_record().await
@@ -128,7 +129,7 @@ async fn a_validator_streams_whole_blocks_to_registered_archives_only() {
 pub async fn relay_replies(
     (listener, tls): (TcpListener, ServerTls),
     address: String,
-    hello: Hello,
+    (connector, hello): (crate::harness::Connector, Hello),
     rewrite_reply: fn(&mut Reply),
 ) {
     listener.set_nonblocking(true).unwrap();
@@ -139,24 +140,23 @@ pub async fn relay_replies(
             continue;
         };
         let (requests, mut client) = tokio::io::split(stream);
-        let (responses, mut archive) =
-            tokio::net::TcpStream::connect(&address).await.unwrap().into_split();
+        let socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+        let upstream = connector.log_in(socket, hello.validator).await;
+        let (mut responses, mut archive) = (upstream.frames, upstream.writer);
         relays.spawn(async move {
             let mut frames = FrameReader::new(requests, MAX_RESPONSE_BYTES);
-            let mut is_open = frames.read_hello(&hello).await.is_ok()
-                && archive.write_all(&encode_frame(&hello)).await.is_ok();
+            let mut is_open = frames.read_hello(&hello).await.is_ok();
             while is_open && let Ok(request) = frames.read_frame().await {
                 is_open = matches!(request, Request::Authenticate(_))
-                    || archive.write_all(&encode_frame(&request)).await.is_ok();
+                    || archive.write_all(&encode_frame(&request)).await.is_ok()
+                        && archive.flush().await.is_ok();
             }
             is_open
         });
         relays.spawn(async move {
-            let mut frames = FrameReader::new(responses, MAX_RESPONSE_BYTES);
-            let mut is_open = frames.read_hello(&hello).await.is_ok()
-                && client.write_all(&encode_frame(&hello)).await.is_ok();
+            let mut is_open = client.write_all(&encode_frame(&hello)).await.is_ok();
             while is_open
-                && let Ok(Response::Reply { request_id, mut reply }) = frames.read_frame().await
+                && let Ok(Response::Reply { request_id, mut reply }) = responses.read_frame().await
             {
                 rewrite_reply(&mut reply);
                 is_open = client
@@ -180,7 +180,7 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
     let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
     let port = (registered.try_clone().unwrap(), fixture.create_server_tls(0));
     tokio::select! {
-        () = relay_replies(port, fixture.get_address(0), hello, |_| {}) => {}
+        () = relay_replies(port, fixture.get_address(0), (fixture.cluster.create_connector(), hello), |_| {}) => {}
         () = fixture.wait_for_pruning() => {}
     }
     fixture.stop_archive(1);
@@ -193,7 +193,7 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
     let relay = tokio::spawn(relay_replies(
         (registered, fixture.create_server_tls(0)),
         fixture.get_address(0),
-        hello,
+        (fixture.cluster.create_connector(), hello),
         deny_transactions,
     ));
     // The only other archive denies everything at once.
@@ -202,7 +202,7 @@ async fn a_lying_archive_delays_an_answer_but_cannot_change_it() {
     let other_relay = tokio::spawn(relay_replies(
         (denying, fixture.create_server_tls(1)),
         fixture.get_address(0),
-        hello,
+        (fixture.cluster.create_connector(), hello),
         deny_all,
     ));
 
@@ -249,8 +249,14 @@ async fn a_validator_cannot_answer_with_an_empty_statement() {
     let context = fixture.cluster.chain.context.clone();
     let hello = Hello::new(context.chain_id, endpoints[0].validator);
     let tls = ServerTls::new(&fixture.cluster.chain.validator_keys[0], context.chain_id, None);
-    let relay = tokio::spawn(relay_replies((listener, tls), address, hello, invent_statement));
-    fixture.assert_statement(&Client::new(context, ClientConfig::new(endpoints)).unwrap()).await;
+    let relay = tokio::spawn(relay_replies(
+        (listener, tls),
+        address,
+        (fixture.cluster.create_connector(), hello),
+        invent_statement,
+    ));
+    let config = ClientConfig { endpoints, ..fixture.cluster.create_client_config() };
+    fixture.assert_statement(&Client::new(context, config).unwrap()).await;
     relay.abort();
 }
 
@@ -275,7 +281,7 @@ async fn one_honest_archive_makes_a_statement_complete() {
         tokio::spawn(relay_replies(
             (listener, fixture.create_server_tls(index)),
             fixture.get_address(0),
-            hello,
+            (fixture.cluster.create_connector(), hello),
             rewrite_reply,
         ))
     });

@@ -11,7 +11,11 @@ async fn archive_serves_history_over_http() {
     fixture.archives[0].config.http_listen_address = Some(address);
     fixture.start_archive(0);
     fixture.wait_for_archive(0, |status| status.stored_height >= fixture.get_old_height()).await;
-    let mut client = HttpClient::connect(address, None).await;
+    let mut client = HttpClient::connect(address, None).await.with_token(
+        &fixture.cluster,
+        dalton_client::protocol::ARCHIVE_INDEX,
+        dalton_types::Signer::get_public_key(&fixture.archives[0].key),
+    );
     client.get_answer("/v1/health").await;
 
     let (transfer, certificate) = &fixture.old_transfers[0];

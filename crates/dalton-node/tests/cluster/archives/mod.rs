@@ -144,10 +144,7 @@ impl Fixture {
     }
 
     fn create_client(&self, lookup_timeout: Duration) -> Client {
-        let config = ClientConfig {
-            lookup_timeout,
-            ..ClientConfig::new(self.cluster.list_running_endpoints())
-        };
+        let config = ClientConfig { lookup_timeout, ..self.cluster.create_client_config() };
         Client::new(self.cluster.chain.context.clone(), config).unwrap()
     }
 

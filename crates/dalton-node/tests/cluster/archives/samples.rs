@@ -17,17 +17,20 @@ async fn pruning_waits_for_a_certified_snapshot() {
 #[tokio::test]
 async fn damage_after_the_last_check_stops_pruning_until_it_is_repaired() {
     let mut fixture = Fixture::start(&["a", "b"], 2000, true).await;
-    // With an unregistered key, the node serves store `b` and cannot lower its confirmation.
-    fixture.archives[1].config.key_file = "unregistered.key".into();
-    files::save_private_key(&fixture.get_path("unregistered.key"), &derive_key("archive", 9))
-        .unwrap();
+    // With a validator's key, the node serves store `b` and cannot lower its confirmation.
+    fixture.archives[1].config.key_file = fixture.cluster.configs[0].key_file.clone();
     let hidden = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = (
         std::mem::replace(&mut fixture.archives[1].listener, hidden),
         fixture.create_server_tls(1),
     );
     let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
-    tokio::spawn(history::relay_replies(port, fixture.get_address(1), hello, |_| {}));
+    tokio::spawn(history::relay_replies(
+        port,
+        fixture.get_address(1),
+        (fixture.cluster.create_connector(), hello),
+        |_| {},
+    ));
     (0..2).for_each(|index| fixture.start_archive(index));
     fixture.cluster.wait_for_height(0, Height(130)).await;
     let height = fixture.get_tip().await;

@@ -37,6 +37,7 @@ impl Fixture {
             let mut frames = FrameReader::new(reader, MAX_RESPONSE_BYTES);
             if writer.write_all(&encode_frame(&hello)).await.is_ok()
                 && frames.read_hello(&hello).await.is_ok()
+                && let Ok(Request::Authenticate(_)) = frames.read_frame().await
                 && let Ok(Request::Query { request_id, query }) = frames.read_frame().await
                 && let Query::AccountStatement { start, .. } = query
                 && let Some(page) = create_page(start).await

@@ -84,7 +84,8 @@ impl Fixture {
     async fn assert_statements_add_up(&self, client: &Client) {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let archive_addresses = vec![listener.local_addr().unwrap().to_string()];
-        let config = ClientConfig { archive_addresses, ..ClientConfig::new(Vec::new()) };
+        let reader = Some(self.cluster.load_reader());
+        let config = ClientConfig { archive_addresses, reader, ..ClientConfig::new(Vec::new()) };
         let archive_client = Client::new(client.get_context().clone(), config).unwrap();
         let _node = self.start_archive_node_at(Some(listener));
         for client in [client, &archive_client] {
@@ -113,7 +114,6 @@ impl Fixture {
         let config = ArchiveConfig {
             endpoints: self.cluster.list_running_endpoints(),
             client_listen_address: "127.0.0.1:0".parse().unwrap(),
-            read_access: Some(dalton_node::ReadAccess::Public),
             ..self.load_archive_config()
         };
         ArchiveNode::start(&config, listener).unwrap()
@@ -465,12 +465,18 @@ async fn a_confirmation_that_an_earlier_release_can_make_permits_no_pruning() {
     let mut archive_config = fixture.load_archive_config();
     archive_config.endpoints = fixture.cluster.list_running_endpoints();
     archive_config.key_file = fixture.get_path("carol.key");
+    // Its key is not registered, so it cannot ask the validators who may read.
     archive_config.read_access = Some(dalton_node::ReadAccess::Public);
     let (hidden, chain_id) =
         (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), client.get_context().chain_id);
     let (port, hello) =
         ((listener, ServerTls::new(&key, chain_id, None)), Hello::new(chain_id, ARCHIVE_INDEX));
-    tokio::spawn(relay_replies(port, hidden.local_addr().unwrap().to_string(), hello, |_| {}));
+    tokio::spawn(relay_replies(
+        port,
+        hidden.local_addr().unwrap().to_string(),
+        (fixture.cluster.create_connector(), hello),
+        |_| {},
+    ));
     let _archive_node = ArchiveNode::start(&archive_config, Some(hidden)).unwrap();
 
     let confirm_height = async |height| {
