@@ -10,8 +10,9 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use dalton_types::{
-    BatchId, ChainContext, CutoffCertificate, PackedTimeVote, SlotKind, TimeReading, TimeVoteSet,
-    Timestamp, ValidatorIndex, ValidatorMask, get_encoded_size,
+    BATCH_ID_BYTES, BatchId, ChainContext, CutoffCertificate, MAX_LISTED_BATCHES_PER_OWNER,
+    PackedTimeVote, SlotKind, TimeReading, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask,
+    get_encoded_size,
 };
 
 use super::overlap::find_common_instant;
@@ -38,15 +39,22 @@ pub fn get_unknown_id_budget(context: &ChainContext) -> usize {
     (context.validators.get_count() / 3 * slot_count).max(MIN_UNKNOWN_ID_BUDGET)
 }
 
-/// Returns whether a quorum of such votes for one close is always valid, and fits a proposal.
-pub fn fits_punctual_quorum(
-    context: &ChainContext,
-    reading: &TimeReading,
-    unknown_batch_count: usize,
-) -> bool {
-    is_punctual(reading)
-        && reading.previous_close_ms < reading.close_ms
-        && unknown_batch_count <= get_unknown_id_budget(context)
+/// Returns how many unknown ids each vote may list so that every minimal quorum fits a proposal.
+/// It exceeds the budget, because owners that sign several ids per slot fill honest votes too.
+pub fn get_max_unknown_ids_per_vote(context: &ChainContext) -> usize {
+    let (validators, count) = (&context.validators, context.validators.get_count());
+    let mut voters = Vec::from_iter(validators.iter_indexes());
+    voters.sort_by_key(|&voter| validators.get_stake(voter));
+    let max_vote_count = validators
+        .find_weighted_quantile(voters.into_iter().zip(1..), validators.get_quorum_stake())
+        .unwrap_or(count);
+    let max_id_count = MAX_SELECTION_BYTES / (BATCH_ID_BYTES + max_vote_count.div_ceil(8));
+    (max_id_count - count * MAX_LISTED_BATCHES_PER_OWNER) / max_vote_count
+}
+
+/// Returns whether a quorum of such readings for one close is always valid.
+pub fn fits_punctual_quorum(reading: &TimeReading) -> bool {
+    is_punctual(reading) && reading.previous_close_ms < reading.close_ms
 }
 
 /// A vote whose signature is checked only if it is selected.
@@ -223,13 +231,11 @@ impl TimeVoteCollector {
     /// Returns the validators whose vote fits every quorum of punctual votes for `close_ms`.
     pub fn list_punctual_voters(&self, close_ms: Timestamp) -> ValidatorMask {
         let votes = self.votes.iter().filter_map(|votes| votes.get(&close_ms));
+        let max_unknown_count = get_max_unknown_ids_per_vote(&self.context);
         let is_usable = |vote: &&CollectedVote| {
             vote.get_vote().reading.close_ms == close_ms
-                && fits_punctual_quorum(
-                    &self.context,
-                    &vote.get_vote().reading,
-                    vote.unknown_batch_count,
-                )
+                && fits_punctual_quorum(&vote.get_vote().reading)
+                && vote.unknown_batch_count <= max_unknown_count
         };
         votes
             .chain(self.relayed_votes.values())
@@ -361,7 +367,7 @@ impl TimeVoteCollector {
         earlier.retain(|vote| {
             let reading = &vote.get_vote().reading;
             (closes_ms.start..period.open_close_ms).contains(&reading.close_ms)
-                && fits_punctual_quorum(&self.context, reading, 0)
+                && fits_punctual_quorum(reading)
         });
         earlier.sort_by_key(get_close);
         // A relayed vote can have arrived from its signer too.

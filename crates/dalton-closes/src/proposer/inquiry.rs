@@ -13,7 +13,7 @@ use dalton_types::replica::{BatchLookup, ChainView, Timer, log_invalid_message};
 use dalton_types::{MonotonicTime, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask};
 
 use super::Proposer;
-use super::collector::fits_punctual_quorum;
+use super::collector::{fits_punctual_quorum, get_max_unknown_ids_per_vote};
 use super::selection::get_vote_deadline;
 use crate::timing::{INQUIRY_ALLOWANCE, INQUIRY_INTERVAL, MAX_AWAITED_ROUND_TRIP, MAX_QUEUE_DELAY};
 use crate::{CloseMessage, Environment, Message, SkipTable, TimeVoter};
@@ -73,7 +73,8 @@ impl Inquiry {
 fn check_vote(env: &Environment, batches: &impl BatchLookup, set: &TimeVoteSet) -> Option<usize> {
     let (context, vote) = (&env.identity.context, &set.votes[0]);
     let unknown_count = set.dictionary.iter().filter(|id| !batches.is_known_batch(id)).count();
-    (fits_punctual_quorum(context, &vote.reading, unknown_count)
+    (fits_punctual_quorum(&vote.reading)
+        && unknown_count <= get_max_unknown_ids_per_vote(context)
         && context.verify_message(vote.reading.validator, &set.get_content(vote), vote.signature))
     .then_some(unknown_count)
 }

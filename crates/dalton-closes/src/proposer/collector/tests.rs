@@ -126,6 +126,20 @@ fn proposal_fits_a_frame_when_byzantine_validators_fill_their_own_and_the_honest
 }
 
 #[test]
+fn the_limit_of_unknown_ids_admits_every_honest_vote_and_a_quorum_at_it_fits_a_proposal() {
+    for count in [16, 64, 128] {
+        let chain = TestChain::new(&vec![1; count.into()], 1);
+        let (byzantine_count, limit) =
+            ((count - 1) / 3, get_max_unknown_ids_per_vote(&chain.context));
+        assert!(limit >= usize::from(byzantine_count) * get_listing_limit(&chain.context));
+        let batch_count = (limit / usize::from(count / 2)).min(MAX_LISTED_BATCHES_PER_OWNER);
+        let sign = |voter| sign_vote(&chain, voter, 0..count / 2, batch_count);
+        let votes: Vec<_> = (byzantine_count..count).map(sign).collect();
+        assert!(select_votes(&chain, &votes, true).is_some(), "{count} validators");
+    }
+}
+
+#[test]
 fn a_set_counts_in_full_while_any_of_its_votes_is_kept() {
     let chain = TestChain::new(&[1; 4], 1);
     let mut collector = TimeVoteCollector::new(Arc::clone(&chain.context));
