@@ -24,5 +24,9 @@ That limit now tolerates 1.1 s while hard intervals prove a disagreement. The li
 
 **What remains.** If one source keeps the old error and the others are over 40 ms apart, the clocks can stay up to 1.1 s plus twice the drift bound away, and approach at 2 ms/s.
 
+A stopped validator also keeps supporting the error that it last showed. With `f` liars besides, that is more than `f` stake, and the clocks approach their repaired sources at 2 ms/s.
+The measurements equal those of two wrong sources and a crash, where dropping that support would step the clocks, and a backward step stops commits for its length. No fix was built.
+`known_issue_byzantine_validator_and_the_last_measurement_of_a_stopped_one_keep_the_old_time` is expected to fail.
+
 **Tests** in `dalton-clock/tests/mesh`: those of `repairs.rs`, and `clocks_are_accurate_10_s_after_the_repair_of_any_source_history`, which draws steps, slews, boots, error bounds, crashes and liars.
-About one seed in 100 failed before. `anchor_does_not_move_a_clock_with_a_lifted_cap_beyond_the_source_range` expected an error of 700 to 752 ms, and now gets 388.
+11 of the first 1,500 seeds missed the 50 ms before, and none of 3,000 that guided no fix fails now. `anchor_does_not_move_a_clock_with_a_lifted_cap_beyond_the_source_range` expected an error of 700 to 752 ms, and now gets 388.

@@ -124,6 +124,21 @@ fn known_issue_backward_repair_by_a_leap_second_is_slewed_with_one_validator_dow
     assert_clocks_follow_repair(SECOND);
 }
 
+/// The measurements equal those of two wrong sources and a crash, which must stop no commits.
+#[test]
+#[should_panic(expected = "a clock with a repaired source is")]
+fn known_issue_byzantine_validator_and_the_last_measurement_of_a_stopped_one_keep_the_old_time() {
+    let mut mesh =
+        start_mesh(3 * SECOND, None, 1).with_byzantine_validators(1..2, Behavior::Shifted(0));
+    mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-3 * SECOND, None));
+    mesh.run_for(3 * SECOND);
+    mesh.machines[0].clock = None;
+    mesh.machines[0].step_source(-3 * SECOND, None);
+    mesh.run_for(10 * SECOND);
+    let error_ms = mesh.run_for(10 * SECOND).error_ms;
+    assert!(error_ms <= 50.0, "a clock with a repaired source is {error_ms:.1} ms off");
+}
+
 /// A validator that signs the true time and then steps back is convicted of a future time vote.
 #[test]
 fn no_clock_returns_to_the_wrong_time_after_a_repair_of_three_sources() {
