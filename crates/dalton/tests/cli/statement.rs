@@ -190,9 +190,13 @@ fn repeated_creation_and_unregistered_account_have_their_documented_statuses() {
     assert_eq!(repetition["result"], "auction_already_created");
     assert_eq!(repetition["auction_id"], first["auction_id"]);
 
-    workspace.run_json(0, "account set-roles --roles auditor bob.key --key operator.key");
+    workspace.run_json(0, "account set-roles --roles auditor alice.key --key operator.key");
     let account = workspace.generate_key("unregistered");
     for command in ["account statement --from 2020-01-01T00:00Z", "loan show --account"] {
-        workspace.assert_error(7, &format!("{command} {account} --key bob.key"), "not registered");
+        workspace.assert_error(
+            7,
+            &format!("{command} {account} --key alice.key"),
+            "not registered",
+        );
     }
 }
