@@ -48,7 +48,7 @@ At first the budget counted whole books, at about 1 µs per bidder. A block now 
 because its segments and their cache are sized once.
 
 Some cheaper work of one block still grows with the book: copying the visited participants, voiding, and clearing, which sorts all bids at once. It was not measured after this change.
-`known_issue_one_block_voids_a_book_of_any_size` is expected to fail: one block releases 2,049 bidders with a budget of 2,048. No test counts the work of clearing.
+Voiding [later got a budget](bug-voiding-has-no-budget.md). No test counts the work of clearing.
 
 ## Tests
 

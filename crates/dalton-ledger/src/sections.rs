@@ -13,7 +13,7 @@ use crate::archives::Archives;
 use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
-    BidSigners, Collection, DeferredBooks, Extension, Grace, Halt, KeySource, Market,
+    BidSigners, Collection, DeferredBooks, DeferredKeys, Extension, Grace, Halt, KeySource, Market,
     ReceiptAmounts, References, Suspensions, Timeline,
 };
 use crate::money::{Money, Payments};
@@ -166,6 +166,7 @@ impl Version5Sections {
 pub(crate) struct Version6Sections {
     removed_keys: RemovedKeys,
     payments: Payments,
+    deferred_keys: DeferredKeys,
     suspensions: Suspensions,
 }
 
@@ -174,6 +175,7 @@ impl Version6Sections {
         Self {
             removed_keys: head.registry.removed_keys.clone(),
             payments: head.money.payments.clone(),
+            deferred_keys: head.market.deferred_keys.clone(),
             suspensions: head.market.collection.suspensions.clone(),
         }
     }
@@ -182,6 +184,7 @@ impl Version6Sections {
         head.rules_version = RulesVersion::V5;
         head.registry.removed_keys = self.removed_keys;
         head.money.payments = self.payments;
+        head.market.deferred_keys = self.deferred_keys;
         head.market.collection.suspensions = self.suspensions;
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, AuctionPhase, BidContent, BlockInput, CUTOFF_GUARD_MS, Direction, LedgerEvent,
-    OutageRule, Timestamp, ValidatorMask, VoidReason, implement_borsh,
+    OutageRule, RulesVersion, Timestamp, ValidatorMask, VoidReason, implement_borsh,
 };
 
 use super::book::{Bidder, OpenBook};
@@ -36,8 +36,20 @@ pub(super) struct ClosedAuction {
     pub opened_count: u32,
     /// The opened bids, participant by participant.
     pub contents: CowVec<Option<BidContent>>,
-    /// Set once the auction is cleared.
-    pub settlement: Option<Settlement>,
+    pub resolution: Resolution,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) enum Resolution {
+    Pending,
+    /// The auction is cleared.
+    Settling(Settlement),
+    /// Under rules version 5, while the bidders exceed a block's budget. The auction can neither
+    /// get a key nor be opened or cleared, and its first `released_count` participants are released.
+    Voiding {
+        reason: VoidReason,
+        released_count: u32,
+    },
 }
 
 /// What the cutoff has fixed.
@@ -68,6 +80,10 @@ implement_borsh! {
 }
 
 impl ClosedAuction {
+    pub fn is_voiding(&self) -> bool {
+        matches!(self.resolution, Resolution::Voiding { .. })
+    }
+
     pub fn find_participant(&self, account: u32) -> Option<&Participant> {
         let participants = &self.book.participants;
         let index = participants.binary_search_by_key(&account, |own| own.account_index).ok()?;
@@ -191,32 +207,83 @@ impl MarketExecution<'_> {
         }
     }
 
-    /// Returns the number of bidders that it releases.
+    /// Returns the number of bidders that it releases. Under rules version 5 it leaves a book beyond
+    /// the budget to [`Self::continue_voiding`], so that no small book waits for a large one.
     pub(super) fn void_queued_auction(
         &mut self,
         queue_index: usize,
         reason: VoidReason,
         balances: &mut Balances<'_>,
     ) -> usize {
+        let closed = &mut Arc::make_mut(&mut self.market.queue)[queue_index];
+        if closed.is_voiding() {
+            return 0;
+        }
+        closed.resolution = Resolution::Voiding { reason, released_count: 0 };
+        let bidder_count = closed.book.participants.len();
+        self.market.key_sources.remove(&closed.id);
+        self.market.deferred_keys.remove(&closed.id);
+        if self.rules_version >= RulesVersion::V5 && bidder_count > self.get_voiding_budget() {
+            return 0;
+        }
+        self.release_bidders(queue_index, bidder_count, balances);
+        bidder_count
+    }
+
+    fn get_voiding_budget(&self) -> usize {
+        self.get_bidder_budget().saturating_sub(self.voided_bidder_count)
+    }
+
+    /// Spends the rest of the budget in queue order. Returns whether any auction has finished.
+    pub(super) fn continue_voiding(&mut self, balances: &mut Balances<'_>) -> bool {
+        let queued_count = self.market.queue.len();
+        while self.get_voiding_budget() > 0
+            && let Some(index) = self.market.queue.iter().position(ClosedAuction::is_voiding)
+        {
+            self.release_bidders(index, self.get_voiding_budget(), balances);
+        }
+        self.market.queue.len() < queued_count
+    }
+
+    /// Releases up to `max_count` further bidders, and finishes the auction with the last one.
+    fn release_bidders(
+        &mut self,
+        queue_index: usize,
+        max_count: usize,
+        balances: &mut Balances<'_>,
+    ) {
         let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
-        let closed = closed.expect("the caller found the auction");
-        let cutoff_ms = self.market.auctions[&closed.id].summary.cutoff_ms;
-        self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
-        for participant in closed.book.participants.iter() {
+        let mut closed = closed.expect("the caller found the auction");
+        let Resolution::Voiding { reason, released_count } = closed.resolution else {
+            unreachable!("the caller found a voided auction")
+        };
+        let remaining = closed.get_unsettled_participants();
+        let (released, remaining) = remaining.split_at(max_count.min(remaining.len()));
+        if remaining.is_empty() {
+            let cutoff_ms = self.market.auctions[&closed.id].summary.cutoff_ms;
+            self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);
+        }
+        for participant in released {
             let account = participant.account_index;
             self.market.usage.release_bidder(closed.id, account, &participant.bidder);
             if let Some(claim) = participant.funds {
                 self.market.holds.release_claim(account, claim, 0, balances);
             }
         }
-        self.market.key_sources.remove(&closed.id);
-        self.record_voiding(closed.id, reason);
-        closed.book.participants.len()
+        self.voided_bidder_count += released.len();
+        if remaining.is_empty() {
+            return self.record_voiding(closed.id, reason);
+        }
+        let released_count = released_count + released.len() as u32;
+        closed.resolution = Resolution::Voiding { reason, released_count };
+        Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
     }
 
     fn is_overdue(&self, closed: &ClosedAuction) -> bool {
         let auction = &self.market.auctions[&closed.id];
         auction.opening_key.is_none()
+            && !closed.is_voiding()
+            && !self.market.deferred_keys.contains_key(&closed.id)
             && self.time_ms >= closed.closed_ms.add_ms(auction.terms.opening_timeout_ms)
             && auction
                 .summary
@@ -239,7 +306,7 @@ impl MarketExecution<'_> {
             book: ClosedBook { participants: Arc::default(), cache: Arc::default() },
             opened_count: 0,
             contents: CowVec::default(),
-            settlement: None,
+            resolution: Resolution::Pending,
         };
         self.pending_index.add_auction(&self.market, &closed, self.time_ms);
         Arc::make_mut(&mut self.market.queue).push_back(closed);

@@ -102,8 +102,8 @@ impl MarketExecution<'_> {
         }
     }
 
-    /// Voids the auctions that need one of `lost_keys`. A closed one whose book is still deferred
-    /// is left to its opening timeout.
+    /// Voids the auctions that need one of `lost_keys`. A closed one whose book or key is still
+    /// deferred is left to its opening timeout.
     pub(super) fn void_lost_auctions(
         &mut self,
         lost_keys: &[SealingKey],
@@ -113,6 +113,7 @@ impl MarketExecution<'_> {
         for id in Vec::from_iter(self.market.iter_unfinished_ids().copied()) {
             let auction = &self.market.auctions[&id];
             if auction.opening_key.is_some()
+                || self.market.deferred_keys.contains_key(&id)
                 || !lost_keys.contains(&auction.sealing_key)
                 || self.market.deferred.books.contains_key(&(auction.summary.cutoff_ms, id))
             {

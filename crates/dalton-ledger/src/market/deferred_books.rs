@@ -92,6 +92,7 @@ impl Market {
     pub(super) fn has_bids_to_open(&self, closed: &ClosedAuction) -> bool {
         let get_key = || (self.auctions[&closed.id].summary.cutoff_ms, closed.id);
         !closed.is_opened()
+            && !closed.is_voiding()
             && (self.deferred.books.is_empty() || !self.deferred.books.contains_key(&get_key()))
     }
 

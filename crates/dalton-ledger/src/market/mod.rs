@@ -27,6 +27,7 @@ mod maturity;
 mod opening;
 mod opening_deadlines;
 mod opening_job;
+mod opening_keys;
 mod participants;
 mod references;
 mod refinancing;
@@ -68,6 +69,8 @@ use self::loans::Loans;
 pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
 pub use self::opening_job::OpeningJob;
+pub(crate) use self::opening_keys::DeferredKeys;
+pub use self::opening_keys::OPENING_KEYS_PER_BLOCK;
 pub(crate) use self::references::References;
 pub(crate) use self::revocation::BidSigners;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
@@ -152,6 +155,9 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version5Sections`].
     #[borsh(skip)]
     pub bid_signers: BidSigners,
+    /// In [`crate::sections::Version6Sections`].
+    #[borsh(skip)]
+    pub deferred_keys: DeferredKeys,
 }
 
 impl Market {
@@ -181,7 +187,8 @@ impl Market {
     }
 
     pub fn list_auctions_awaiting_key(&self) -> Vec<(AuctionId, SealingKey)> {
-        let auctions = self.queue.iter().map(|closed| &self.auctions[&closed.id]);
+        let queued = self.queue.iter().filter(|closed| !closed.is_voiding());
+        let auctions = queued.map(|closed| &self.auctions[&closed.id]);
         let waiting = auctions.filter(|auction| auction.opening_key.is_none());
         waiting.map(|auction| (auction.summary.id, auction.sealing_key)).collect()
     }
@@ -226,6 +233,10 @@ pub(crate) struct MarketExecution<'a> {
     pending_index: PendingIndex,
     /// The spent part of [`CLOSED_BIDDERS_PER_BLOCK`].
     closed_bidder_count: usize,
+    /// The bidders that voiding has released in this block.
+    voided_bidder_count: usize,
+    /// The spent part of [`OPENING_KEYS_PER_BLOCK`].
+    accepted_key_count: usize,
     /// By delay, the previous and the new cutoff of the last auction that the block has extended.
     last_extensions: BTreeMap<u64, (Timestamp, Timestamp)>,
 }
@@ -250,6 +261,8 @@ impl<'a> MarketExecution<'a> {
             rejected_validators: BTreeSet::new(),
             pending_index: PendingIndex::default(),
             closed_bidder_count: 0,
+            voided_bidder_count: 0,
+            accepted_key_count: 0,
             last_extensions: BTreeMap::new(),
         };
         if execution.has_timeline() && parent.rules_version < RulesVersion::V3 {
@@ -267,6 +280,7 @@ impl<'a> MarketExecution<'a> {
         execution.visit_deferred_books(balances);
         let queued_count = execution.market.queue.len();
         execution.update_opening_deadlines(&parent.auctions);
+        execution.verify_deferred_keys();
         execution.void_timed_out_auctions(balances);
         execution.open_queued_bids();
         execution.settle_queued_auctions(balances);
@@ -274,7 +288,7 @@ impl<'a> MarketExecution<'a> {
             execution.update_pending_index();
         }
         execution.process_due_loans(balances);
-        if execution.finalize_limits(balances) {
+        if execution.finalize_limits(balances) | execution.continue_voiding(balances) {
             execution.update_pending_index();
         }
         execution.market.remove_expired_offers(input.time_ms);

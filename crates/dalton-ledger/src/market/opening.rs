@@ -84,7 +84,13 @@ impl MarketExecution<'_> {
             return Err(TransactionResult::OpeningKeyRejected);
         }
         let closed = self.market.queue.iter().find(|closed| closed.id == id);
-        let cached_key = &closed.expect("a closed auction is queued").book.cache.opening_key;
+        let closed = closed.expect("a closed auction is queued");
+        if closed.is_voiding() {
+            return Err(TransactionResult::OpeningKeyRejected);
+        } else if self.is_key_budget_spent() {
+            return self.defer_opening_key(sender, id, key);
+        }
+        let cached_key = &closed.book.cache.opening_key;
         if cached_key.get() != Some(&key)
             && !verify_opening_key(&auction.sealing_key, self.context.chain_id, id, &key)
         {
@@ -92,6 +98,8 @@ impl MarketExecution<'_> {
             return Err(TransactionResult::OpeningKeyRejected);
         }
         cached_key.get_or_init(|| key);
+        self.accepted_key_count += 1;
+        self.market.deferred_keys.remove(&id);
         let auction = self.edit_auction(id);
         (auction.opening_key, auction.phase) = (Some(key), AuctionPhase::Opening);
         self.restart_opening_deadlines(id);

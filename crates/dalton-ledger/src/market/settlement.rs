@@ -9,7 +9,7 @@ use dalton_types::{
     BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion, Timestamp,
 };
 
-use super::closing::{ClosedAuction, Participant};
+use super::closing::{ClosedAuction, Participant, Resolution};
 use super::credit::ListId;
 use super::settlement_order::SettlementBudget;
 use super::{Market, MarketExecution, Party};
@@ -29,8 +29,11 @@ pub(super) struct Settlement {
 
 impl ClosedAuction {
     pub fn get_unsettled_participants(&self) -> &[Participant] {
-        let settled_count =
-            self.settlement.as_ref().map_or(0, |progress| progress.settled_bidder_count);
+        let settled_count = match &self.resolution {
+            Resolution::Pending => 0,
+            Resolution::Settling(progress) => progress.settled_bidder_count,
+            Resolution::Voiding { released_count, .. } => *released_count,
+        };
         self.book.participants.get(settled_count as usize..).unwrap_or_default()
     }
 
@@ -41,9 +44,13 @@ impl ClosedAuction {
     ) -> Option<(&Participant, Option<BidderLimits>)> {
         let unsettled = self.get_unsettled_participants();
         let index = unsettled.binary_search_by_key(&account, |own| own.account_index).ok()?;
-        let get_limits =
-            |progress: &Settlement| progress.limits[progress.settled_bidder_count as usize + index];
-        Some((&unsettled[index], self.settlement.as_ref().map(get_limits)))
+        let limits = match &self.resolution {
+            Resolution::Settling(progress) => {
+                Some(progress.limits[progress.settled_bidder_count as usize + index])
+            }
+            Resolution::Pending | Resolution::Voiding { .. } => None,
+        };
+        Some((&unsettled[index], limits))
     }
 }
 
@@ -51,7 +58,8 @@ impl Market {
     /// Returns the difference between the account's booked balance and its balance, if that is its hold.
     pub fn find_booked_hold_cents(&self, account: u32) -> Option<u64> {
         let is_settling = |closed: &ClosedAuction| {
-            closed.auctioneer.index == account && closed.settlement.is_some()
+            closed.auctioneer.index == account
+                && matches!(closed.resolution, Resolution::Settling(_))
         };
         let has_unbooked_funds = self.queue.iter().any(is_settling)
             || self.collection.is_in_round_before(account, Timestamp(u64::MAX));
@@ -128,8 +136,11 @@ impl MarketExecution<'_> {
         let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
         let mut closed = closed.expect("the caller found the auction");
         let terms = self.edit_auction(closed.id).terms;
-        let mut settlement = (closed.settlement.take())
-            .unwrap_or_else(|| self.market.clear_auction(&closed, &terms, self.has_timeline()));
+        let mut settlement = match std::mem::replace(&mut closed.resolution, Resolution::Pending) {
+            Resolution::Pending => self.market.clear_auction(&closed, &terms, self.has_timeline()),
+            Resolution::Settling(settlement) => settlement,
+            Resolution::Voiding { .. } => unreachable!("can_clear excludes a voided auction"),
+        };
         let cutoff_ms = terms.clearing.cutoff_ms;
         let correction_step_count = self.market.count_correction_steps(cutoff_ms);
         // A borrowing auctioneer gets one credit for all bidders, because each corrects its limits.
@@ -156,7 +167,7 @@ impl MarketExecution<'_> {
             self.credit_account(closed.auctioneer.index, cents, cutoff_ms, balances);
         }
         if (settlement.settled_bidder_count as usize) < closed.book.participants.len() {
-            closed.settlement = Some(settlement);
+            closed.resolution = Resolution::Settling(settlement);
             return Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
         }
         self.credit_account(closed.auctioneer.index, closed.escrow_cents, cutoff_ms, balances);

@@ -46,6 +46,7 @@ impl Market {
     fn can_clear(&self, closed: &ClosedAuction) -> bool {
         let auction = &self.auctions[&closed.id];
         closed.is_opened()
+            && !closed.is_voiding()
             && auction.opening_key.is_some()
             && !self.is_refinancing_blocked(closed)
             && !self.timeline.limits.is_waiting((auction.summary.cutoff_ms, closed.id))

@@ -207,30 +207,54 @@ fn book_that_spans_three_blocks_keeps_the_funds_of_the_cutoff_and_opens_whole() 
     check_replay(&harness, 2, true, 1);
 }
 
-/// Each bidder has a hold of 1 cent, so the held cents count the bidders that are not released.
-#[test]
-#[should_panic(expected = "one block releases more than SETTLED_BIDDERS_PER_BLOCK bidders")]
-fn known_issue_one_block_voids_a_book_of_any_size() {
-    let mut harness = Harness::with_snapshot_interval(1024);
+/// Returns a large auction and a small one behind it, after the block of their opening timeout,
+/// which has a snapshot. Each bidder of the large one has a hold of 1 cent, so the held cents count
+/// the bidders that are not released.
+fn time_out_large_book(harness: &mut Harness, bidder_count: usize) -> [AuctionId; 2] {
     let mut terms = harness.create_terms();
     terms.clearing.lot_cents = 1;
-    let (auction_id, bidder_count) = (harness.create_auction(terms), SETTLED_BIDDERS_PER_BLOCK + 1);
-    for bidder in harness.register_accounts(bidder_count, Roles::default()) {
-        let payload = vec![0; dalton_sealing::SEALED_BID_BYTES];
+    let auction_id = harness.create_auction(terms);
+    terms.clearing.cutoff_ms.0 += 100;
+    let small_id = harness.create_auction(terms);
+    let bidders = harness.register_accounts(bidder_count, Roles::default());
+    for bidder in bidders.clone() {
         harness.queue_operation(1, create_transfer(bidder, 1));
-        harness
-            .queue_operation(bidder, Operation::Bid { auction_id, bid_id: 0, version: 0, payload });
+        harness.queue_operation(bidder, create_bid(auction_id, 0, 0));
     }
-    harness.close_auction(auction_id);
-    for _ in 0..MIN_OPENING_TIMEOUT_BLOCKS {
+    harness.queue_operation(bidders.start, create_bid(small_id, 0, 0));
+    [auction_id, small_id].into_iter().for_each(|id| harness.close_auction(id));
+    while harness.fixture.ledger.get_height().0 + 1 < TIMEOUT_HEIGHT {
         harness.commit_unrecorded(0, []);
     }
     assert_eq!(harness.fixture.ledger.sum_auction_held_cents(), bidder_count as u128);
     harness.commit_after(terms.opening_timeout_ms);
-    let released_count = bidder_count - harness.fixture.ledger.sum_auction_held_cents() as usize;
-    assert_ne!(released_count, 0);
-    assert!(
-        released_count <= SETTLED_BIDDERS_PER_BLOCK,
-        "one block releases more than SETTLED_BIDDERS_PER_BLOCK bidders: {released_count}"
-    );
+    [auction_id, small_id]
+}
+
+const TIMEOUT_HEIGHT: u64 = 2 * MIN_OPENING_TIMEOUT_BLOCKS;
+
+#[test]
+fn one_block_releases_a_bounded_number_of_voided_bidders_and_a_small_book_first() {
+    let mut harness = Harness::with_snapshot_interval(TIMEOUT_HEIGHT);
+    let [auction_id, small_id] = time_out_large_book(&mut harness, 2 * SETTLED_BIDDERS_PER_BLOCK);
+    assert!(harness.get_auction(small_id).is_finished());
+    let held_cents = harness.fixture.ledger.sum_auction_held_cents();
+    assert_eq!(held_cents, SETTLED_BIDDERS_PER_BLOCK as u128 + 1);
+    assert!(harness.fixture.ledger.list_auctions_awaiting_key().is_empty());
+    harness.fixture.reload_from_snapshot();
+    harness.queue_opening_key(auction_id);
+    assert_eq!(harness.commit_after(1), [OpeningKeyRejected]);
+    assert_eq!(harness.fixture.ledger.sum_auction_held_cents(), 1);
+    harness.commit_after(1);
+    let phase = harness.get_auction(auction_id).phase;
+    assert!(matches!(phase, AuctionPhase::Voided { reason: VoidReason::OpeningTimeout, .. }));
+    assert_eq!(harness.fixture.ledger.sum_auction_held_cents(), 0);
+}
+
+#[test]
+fn rules_version_4_voids_a_large_book_in_one_block() {
+    let mut harness = Harness::with_rules(RulesVersion::V4);
+    let [auction_id, small_id] = time_out_large_book(&mut harness, SETTLED_BIDDERS_PER_BLOCK + 1);
+    assert!(harness.get_auction(auction_id).is_finished());
+    assert!(!harness.get_auction(small_id).is_finished());
 }

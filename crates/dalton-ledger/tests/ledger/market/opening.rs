@@ -82,8 +82,7 @@ fn workers_get_a_job_once_the_key_is_known_locally() {
 /// No worker has cached a key, as on a validator that recovers them more slowly than its peers. So
 /// execution verifies each key that it accepts, with two pairings on the protocol thread.
 #[test]
-#[should_panic(expected = "one block verifies more than MAX_VERIFIED_KEY_COUNT opening keys")]
-fn known_issue_one_block_verifies_any_number_of_opening_keys() {
+fn one_block_verifies_a_bounded_number_of_opening_keys() {
     // A verification takes at least 1 ms, so these fill a block interval.
     const MAX_VERIFIED_KEY_COUNT: usize = INTERVAL_MS as usize;
     let mut harness = Harness::with_snapshot_interval(1024);
@@ -99,6 +98,71 @@ fn known_issue_one_block_verifies_any_number_of_opening_keys() {
         verified_count <= MAX_VERIFIED_KEY_COUNT,
         "one block verifies more than MAX_VERIFIED_KEY_COUNT opening keys: {verified_count}"
     );
+}
+
+/// Validator 1 submits a wrong key for every auction in every block, before the right one.
+#[test]
+fn keys_beyond_the_budget_are_deferred_and_delay_no_other_auctioneer() {
+    for rules_version in [RulesVersion::V4, RulesVersion::V5] {
+        let mut harness = Harness::with_rules(rules_version);
+        let (other, mut terms) = (harness.register_auctioneer(), harness.create_terms());
+        let auction_count = 2 * OPENING_KEYS_PER_BLOCK + 10;
+        let mut ids = Vec::from_iter((1..auction_count).map(|_| harness.create_auction(terms)));
+        terms.clearing.cutoff_ms.0 += 100;
+        let other_id = harness.create_auction_as(other, terms);
+        ids.push(other_id);
+        [ids[0], other_id].into_iter().for_each(|id| harness.close_auction(id));
+        // The block of the keys gets a snapshot.
+        while !(harness.fixture.ledger.get_height().0 + 1).is_multiple_of(SNAPSHOT_INTERVAL_BLOCKS)
+        {
+            harness.commit_after(1);
+        }
+        let wrong_key =
+            harness.sealing_key.create_opening_key(harness.get_chain_id(), AuctionId::ZERO);
+        for block_count in 1..=3 {
+            for (index, &auction_id) in ids.iter().enumerate() {
+                // An earlier wrong key would exclude the validator from this block.
+                if index >= OPENING_KEYS_PER_BLOCK {
+                    let opening_key = Box::new(wrong_key);
+                    let operation = Operation::SubmitOpeningKey { auction_id, opening_key };
+                    harness.queue_from_validator(1, operation);
+                }
+                if block_count == 1 {
+                    harness.queue_opening_key(auction_id);
+                }
+            }
+            harness.commit_after(INTERVAL_MS);
+            harness.fixture.reload_from_snapshot();
+            let expected_count = match rules_version {
+                RulesVersion::V4 => 0,
+                _ => auction_count.saturating_sub(block_count * OPENING_KEYS_PER_BLOCK),
+            };
+            assert_eq!(harness.fixture.ledger.list_auctions_awaiting_key().len(), expected_count);
+            assert_eq!(harness.get_auction(other_id).is_finished(), block_count >= 2);
+        }
+        assert!(ids.iter().all(|&id| harness.get_auction(id).get_result().is_some()));
+    }
+}
+
+#[test]
+fn an_auction_whose_deferred_key_is_wrong_reaches_its_opening_timeout() {
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let terms = harness.create_terms();
+    let auction_count = 2 * OPENING_KEYS_PER_BLOCK + 2;
+    let mut ids = Vec::from_iter((0..auction_count).map(|_| harness.create_auction(terms)));
+    harness.close_auction(ids[0]);
+    let auction_id = ids.pop().unwrap();
+    ids.iter().for_each(|&id| harness.queue_opening_key(id));
+    let key = harness.sealing_key.create_opening_key(harness.get_chain_id(), AuctionId::ZERO);
+    let opening_key = Box::new(key);
+    harness.queue_from_validator(1, Operation::SubmitOpeningKey { auction_id, opening_key });
+    harness.commit_after(terms.opening_timeout_ms);
+    for _ in 0..2 * MIN_OPENING_TIMEOUT_BLOCKS {
+        harness.commit_unrecorded(0, []);
+    }
+    assert!(ids.iter().all(|&id| harness.get_auction(id).get_result().is_some()));
+    let phase = harness.get_auction(auction_id).phase;
+    assert!(matches!(phase, AuctionPhase::Voided { reason: VoidReason::OpeningTimeout, .. }));
 }
 
 /// Each alignment puts the snapshots at other blocks of the opening and the settlement.
