@@ -5,7 +5,7 @@ from dataclasses import replace
 from tampering import assert_detected, find_event, replace_block, replace_event
 
 from promise_check.checks import availability, cutoffs
-from promise_check.checks.auction_model import GUARD_MS
+from promise_check.checks.auction_model import GUARD_MS, Book
 from promise_check.evidence import Evidence, Submission
 from promise_check.faults import Fault
 from promise_check.formats.auctions import CloseStatus
@@ -66,6 +66,19 @@ def accept_late_bid(
 def test_wrong_close_status(recording: Evidence) -> None:
     event = find_complete_auction(recording)
     summary = replace(event.auction.summary, close_status=CloseStatus.DEGRADED)
+    forged = AuctionChange(replace(event.auction, summary=summary))
+    tampered = replace_event(recording, event, forged)
+    assert_detected(cutoffs.check_close_status, recording, tampered, event.auction.id.hex())
+
+
+def test_validator_unconfirmed_at_an_earlier_cutoff(recording: Evidence) -> None:
+    event, unconfirmed = find_complete_auction(recording), frozenset({1})
+    book = Book(0, event.auction.terms.cutoff_ms, bytes(32), unconfirmed_validators=unconfirmed)
+    for block in recording.blocks:
+        book.observe_close(recording.genesis, block)
+    assert book.close_status == CloseStatus.PARTIAL
+
+    summary = replace(event.auction.summary, unconfirmed_validators=unconfirmed)
     forged = AuctionChange(replace(event.auction, summary=summary))
     tampered = replace_event(recording, event, forged)
     assert_detected(cutoffs.check_close_status, recording, tampered, event.auction.id.hex())

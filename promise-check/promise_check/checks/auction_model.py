@@ -58,6 +58,12 @@ MIN_REOPENING_MS = 10_000
 FINAL_CUTOFF_SPACING_MS = 100
 
 
+def limit_close_status(status: CloseStatus, unconfirmed_validators: frozenset[int]) -> CloseStatus:
+    """A validator that an earlier cutoff of the auction left unconfirmed stays so."""
+    is_partial = status == CloseStatus.COMPLETE and unconfirmed_validators
+    return CloseStatus.PARTIAL if is_partial else status
+
+
 @dataclass
 class Book:
     """The bids of an auction with or without terms."""
@@ -95,8 +101,8 @@ class Book:
         for certificate in block.time_votes.cutoff_certificates:
             status = CloseStatus[compute_close_status(genesis, certificate).upper()]
             if certificate.close_ms == self.cutoff_ms - GUARD_MS and status != CloseStatus.MISSED:
-                self.close_status = status
                 self.unconfirmed_validators |= list_unconfirmed_validators(genesis, certificate)
+                self.close_status = limit_close_status(status, self.unconfirmed_validators)
                 self.overloaded_validators = list_overloaded_validators(certificate)
 
     def execute_bid(

@@ -7,7 +7,7 @@ from ..formats.auctions import CloseStatus
 from ..formats.cutoff_certificates import compute_close_status, list_unconfirmed_validators
 from ..formats.events import AuctionChange
 from ..formats.transactions import Bid, Transaction
-from .auction_model import GUARD_MS
+from .auction_model import GUARD_MS, limit_close_status
 from .auctions import add_counts
 from .availability import (
     INJECTION_MARGIN_MS,
@@ -48,6 +48,7 @@ def check_close_status(evidence: Evidence) -> Verdict:
         if isinstance(event, AuctionChange) and event.auction.summary.closing_height is not None:
             auction = event.auction
             expected = statuses.get(auction.terms.cutoff_ms, CloseStatus.MISSED)
+            expected = limit_close_status(expected, auction.summary.unconfirmed_validators)
             names[auction.id] = expected.name.lower()
             verdict.add_case(
                 auction.summary.close_status == expected,
