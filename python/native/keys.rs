@@ -18,6 +18,13 @@ use crate::errors::{to_format_error, to_verification_error};
 #[pyclass(frozen)]
 pub struct SigningKey(pub AccountSigner);
 
+impl SigningKey {
+    /// Releases the GIL only for a hardware key, because regaining it takes longer than a signature.
+    fn run_signing<T: Send>(&self, python: Python<'_>, sign: impl FnOnce() -> T + Send) -> T {
+        if self.0.is_blocking() { python.detach(sign) } else { sign() }
+    }
+}
+
 #[pymethods]
 impl SigningKey {
     #[new]
@@ -27,9 +34,9 @@ impl SigningKey {
     }
 
     #[staticmethod]
-    fn open_pkcs11(uri: &str) -> PyResult<Self> {
-        let key =
-            Arc::new(Pkcs11Key::open(uri).map_err(|error| PyOSError::new_err(error.to_string()))?);
+    fn open_pkcs11(python: Python<'_>, uri: &str) -> PyResult<Self> {
+        let key = python.detach(|| Pkcs11Key::open(uri));
+        let key = Arc::new(key.map_err(|error| PyOSError::new_err(error.to_string()))?);
         Ok(Self(AccountSigner { account: key.get_public_key(), key }))
     }
 
@@ -37,9 +44,9 @@ impl SigningKey {
         Self(AccountSigner { account: PublicKey(account), ..self.0.clone() })
     }
 
-    fn add_approval(&self, file: &str) -> PyResult<String> {
+    fn add_approval(&self, python: Python<'_>, file: &str) -> PyResult<String> {
         let mut file: OperationFile = parse_json(file)?;
-        file.add_approval(&self.0);
+        self.run_signing(python, || file.add_approval(&self.0))?;
         Ok(format_json(file))
     }
 
@@ -47,23 +54,25 @@ impl SigningKey {
         self.0.get_public_key().0
     }
 
-    fn sign_data(&self, domain: &[u8], data: &[u8]) -> PyResult<[u8; 64]> {
+    fn sign_data(&self, python: Python<'_>, domain: &[u8], data: &[u8]) -> PyResult<[u8; 64]> {
         let mut domains = [Domain::Transaction, Domain::Vote, Domain::Reply].into_iter();
         let domain = domains.find(|known| known.get_name() == domain).ok_or_else(|| {
             to_format_error(format!("domain {} is unknown", domain.escape_ascii()))
         })?;
-        Ok(self.0.sign_digest(domain, &Digest::hash_bytes(data)).0)
+        Ok(self
+            .run_signing(python, || self.0.try_sign_digest(domain, &Digest::hash_bytes(data)))?
+            .0)
     }
 
     /// Returns the id and the encoding.
-    fn sign_body(&self, body: &str) -> PyResult<([u8; 40], Vec<u8>)> {
+    fn sign_body(&self, python: Python<'_>, body: &str) -> PyResult<([u8; 40], Vec<u8>)> {
         let body: TransactionBody = parse_json(body)?;
         if body.sender != self.0.get_account() {
             return Err(to_format_error(format!("key is not that of sender {}", body.sender)));
         }
         let new_keys = body.operation.list_new_keys();
         new_keys.iter().try_for_each(|key| key.check_usable()).map_err(to_format_error)?;
-        let transaction = Transaction::sign(&self.0, body);
+        let transaction = self.run_signing(python, || Transaction::try_sign(&self.0, body))?;
         transaction.check_format(transaction.get_body().chain_id).map_err(to_format_error)?;
         Ok((transaction.get_id().0, encode(&transaction)))
     }

@@ -1,6 +1,8 @@
 """Every control of an exchange, through the client and through the JSON API."""
 
+import ctypes
 import json
+import os
 import subprocess
 from collections.abc import Iterator
 from dataclasses import replace
@@ -46,6 +48,37 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
     """A halt would affect the tests that share a cluster."""
     with start_cluster(tmp_path, "--validators", 1) as started_cluster:
         yield started_cluster
+
+
+def sign_and_verify_transfer(key: PrivateKey) -> None:
+    transaction = Transaction.sign(key, bytes(32), operation.Transfer(key.account, 1), 1)
+    assert Transaction.from_bytes(transaction.encoding) == transaction
+
+
+def test_hardware_key_reports_a_failure_and_works_again_with_its_module(
+    hsm_key: PrivateKey,
+) -> None:
+    module = ctypes.CDLL(HSM_URI.rpartition("=")[2])
+    config_file = Path(os.environ["SOFTHSM2_CONF"])
+    config = config_file.read_text()
+    assert module.C_Finalize(None) == 0
+    config_file.write_text("directories.tokendir = /nonexistent\n")
+    try:
+        with pytest.raises(OSError, match="PKCS #11"):
+            sign_and_verify_transfer(hsm_key)
+    finally:
+        config_file.write_text(config)
+    sign_and_verify_transfer(hsm_key)
+
+
+def test_open_hardware_key_admits_no_wrong_pin(
+    hsm_key: PrivateKey, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert PrivateKey.open_pkcs11(HSM_URI).public_key == hsm_key.public_key
+    monkeypatch.setenv("DALTON_PKCS11_PIN", "4321")
+    with pytest.raises(OSError, match="PIN is incorrect"):
+        PrivateKey.open_pkcs11(HSM_URI)
+    sign_and_verify_transfer(hsm_key)
 
 
 @pytest.mark.parametrize("is_json", [False, True])

@@ -74,12 +74,21 @@ pub enum TokenError {
 }
 
 impl ReadToken {
+    /// Acts as [`Self::try_sign`], and panics if a hardware key fails.
     pub fn sign(context: &ChainContext, signer: &dyn Signer, audience: Audience) -> Self {
+        Self::try_sign(context, signer, audience).expect("`signer` has failed")
+    }
+
+    pub fn try_sign(
+        context: &ChainContext,
+        signer: &dyn Signer,
+        audience: Audience,
+    ) -> std::io::Result<Self> {
         let claim = Claim {
             reader: Reader { account: signer.get_account(), key: signer.get_public_key() },
             audience,
         };
-        Self { claim, signature: context.sign_message(signer, &claim) }
+        Ok(Self { claim, signature: context.try_sign_message(signer, &claim)? })
     }
 
     pub fn verify_for_session(

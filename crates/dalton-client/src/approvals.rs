@@ -65,8 +65,10 @@ impl OperationFile {
         })
     }
 
-    pub fn add_approval(&mut self, signer: &dyn Signer) {
-        self.insert_approval(self.proposal.sign_approval(signer));
+    pub fn add_approval(&mut self, signer: &dyn Signer) -> std::io::Result<()> {
+        let digest = self.proposal.compute_digest();
+        self.insert_approval(KeySignature::try_sign(signer, Domain::Proposal, &digest)?);
+        Ok(())
     }
 
     pub fn merge_approvals(&mut self, other: Self) -> Result<(), ApprovalError> {

@@ -1,6 +1,7 @@
 //! How a client checks a node's key, and proves its own.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::SystemTime;
 
@@ -35,8 +36,10 @@ pub(crate) struct Authenticator {
 struct HttpPort {
     /// From the time that the node stated when it last refused a token.
     clock_offset_ms: i64,
-    /// With the local time of its signing.
-    token: Option<(Timestamp, ReadToken)>,
+    /// The local time at which `token` was first needed.
+    signed_ms: Timestamp,
+    /// Concurrent requests share one signature.
+    token: Arc<tokio::sync::OnceCell<Option<ReadToken>>>,
 }
 
 impl Authenticator {
@@ -77,35 +80,48 @@ impl Authenticator {
         listed.peek().is_none() || listed.any(|entry| entry.1 == key)
     }
 
-    pub fn sign_session_token(&self, session: [u8; 32]) -> Option<ReadToken> {
-        let reader = self.reader.get()?;
-        Some(ReadToken::sign(
-            &self.configurations.get_latest(),
-            &**reader,
-            Audience::TlsSession(session),
-        ))
+    /// Returns whether tokens should be signed only for requests that need one.
+    pub fn is_reader_blocking(&self) -> bool {
+        self.reader.get().is_some_and(|reader| reader.is_blocking())
+    }
+
+    /// Returns `None` without a reader.
+    pub async fn sign_token(&self, audience: Audience) -> io::Result<Option<ReadToken>> {
+        let Some(reader) = self.reader.get().cloned() else { return Ok(None) };
+        let context = self.configurations.get_latest();
+        let sign_token = move || ReadToken::try_sign(&context, &*reader, audience).map(Some);
+        if self.is_reader_blocking() {
+            // The shutdown of a runtime would wait for a blocking task.
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            let sign_token = sign_token.clone();
+            let thread = std::thread::Builder::new().name("signer".to_owned());
+            if thread.spawn(move || sender.send(sign_token()).is_ok()).is_ok() {
+                return receiver.await.map_err(io::Error::other)?;
+            }
+        }
+        sign_token()
     }
 
     /// The node's key never comes from a response, or any server could get a token for another node.
-    pub fn get_http_token(&self, endpoint: &Endpoint) -> Option<ReadToken> {
-        let (reader, now_ms) = (self.reader.get()?, read_system_time_ms());
+    pub async fn get_http_token(&self, endpoint: &Endpoint) -> io::Result<Option<ReadToken>> {
         let (context, index) = (self.configurations.get_latest(), endpoint.validator);
         let node_key = context.validators.get_public_key(index).or(endpoint.split_node_key().1);
         // A validator that is not known yet refuses the token, and the client then fetches proofs.
-        let node_key = node_key.or((!endpoint.is_archive()).then_some(PublicKey::ZERO))?;
-        let mut ports = lock_mutex(&self.http_ports);
-        let port = ports.entry(endpoint.address.clone()).or_default();
-        port.token.take_if(|(signed_ms, _)| signed_ms.0.abs_diff(now_ms.0) > TOKEN_RENEWAL_MS);
-        let sign_token = || {
-            let node_time_ms = Timestamp(now_ms.0.wrapping_add_signed(port.clock_offset_ms));
-            let audience = Audience::HttpPort {
-                index,
-                node_key,
-                expiry_ms: node_time_ms.add_ms(TOKEN_LIFETIME_MS),
-            };
-            (now_ms, ReadToken::sign(&context, &**reader, audience))
+        let node_key = node_key.or((!endpoint.is_archive()).then_some(PublicKey::ZERO));
+        let (Some(node_key), Some(_)) = (node_key, self.reader.get()) else { return Ok(None) };
+        let now_ms = read_system_time_ms();
+        let (token, clock_offset_ms) = {
+            let mut ports = lock_mutex(&self.http_ports);
+            let port = ports.entry(endpoint.address.clone()).or_default();
+            if port.signed_ms.0.abs_diff(now_ms.0) > TOKEN_RENEWAL_MS {
+                (port.signed_ms, port.token) = (now_ms, Arc::default());
+            }
+            (Arc::clone(&port.token), port.clock_offset_ms)
         };
-        Some(port.token.get_or_insert_with(sign_token).1)
+        let node_time_ms = Timestamp(now_ms.0.wrapping_add_signed(clock_offset_ms));
+        let expiry_ms = node_time_ms.add_ms(TOKEN_LIFETIME_MS);
+        let audience = Audience::HttpPort { index, node_key, expiry_ms };
+        token.get_or_try_init(|| self.sign_token(audience)).await.copied()
     }
 
     /// Discards the token that the node has refused at its time `time_ms`.
@@ -125,8 +141,10 @@ impl Authenticator {
                 known_ms = now_ms.max(self.fetch_block_time(endpoint, transport).await?);
             }
             let time_ms = time_ms.min(known_ms.add_ms(MAX_CLOCK_LEAD_MS).0);
-            let port =
-                HttpPort { clock_offset_ms: time_ms.wrapping_sub(now_ms.0) as i64, token: None };
+            let port = HttpPort {
+                clock_offset_ms: time_ms.wrapping_sub(now_ms.0) as i64,
+                ..HttpPort::default()
+            };
             lock_mutex(&self.http_ports).insert(endpoint.address.clone(), port);
             Ok(())
         })

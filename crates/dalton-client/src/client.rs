@@ -121,7 +121,8 @@ impl Client {
         operation: Operation,
     ) -> Result<Transaction, LookupError> {
         let expiry_ms = self.estimate_cluster_time().await?.add_ms(DEFAULT_EXPIRY_MS);
-        Ok(Transaction::create(signer, self.get_context().chain_id, expiry_ms, operation))
+        Transaction::try_create(signer, self.get_context().chain_id, expiry_ms, operation)
+            .map_err(|error| LookupError::SigningFailed(error.to_string()))
     }
 
     /// Sends and resends `transaction` until it has an outcome, however long that takes.

@@ -15,8 +15,8 @@ use tower_service::Service;
 use crate::authentication::Authenticator;
 use crate::http::{self, HttpReader, HttpWriter, describe_error_chain};
 use crate::protocol::{
-    FrameReader, HandshakeError, Hello, MAX_RESPONSE_BYTES, ProtocolError, Request, Response,
-    encode_frame,
+    Audience, FrameReader, HandshakeError, Hello, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES,
+    ProtocolError, Request, Requirement, Response, encode_frame,
 };
 use crate::resolver::Resolver;
 use crate::tls::{ClientTls, export_session_id, start_node_key_session};
@@ -159,15 +159,33 @@ async fn write_and_flush(
     writer.flush().await
 }
 
+async fn needs_token(frames: &[u8]) -> bool {
+    let mut requests = FrameReader::new(frames, MAX_REQUEST_BYTES);
+    while let Ok(request) = requests.read_frame::<Request>().await {
+        if request.get_requirement() != Requirement::Public {
+            return true;
+        }
+    }
+    false
+}
+
 impl Writer {
     pub async fn write_frames(&mut self, frames: &[u8]) -> std::io::Result<()> {
         match self {
             Self::Tcp { sink, anonymous_session } => {
                 if let Some((session_id, authenticator)) = anonymous_session
-                    && let Some(token) = authenticator.sign_session_token(*session_id)
+                    && (!authenticator.is_reader_blocking() || needs_token(frames).await)
                 {
-                    sink.write_all(&encode_frame(&Request::Authenticate(token.into()))).await?;
-                    *anonymous_session = None;
+                    match authenticator.sign_token(Audience::TlsSession(*session_id)).await {
+                        Ok(Some(token)) => {
+                            sink.write_all(&encode_frame(&Request::Authenticate(token.into())))
+                                .await?;
+                            *anonymous_session = None;
+                        }
+                        Ok(None) => {}
+                        // The submissions among `frames` need no token.
+                        Err(error) => return write_and_flush(sink, frames).await.and(Err(error)),
+                    }
                 }
                 write_and_flush(sink, frames).await?
             }

@@ -347,7 +347,9 @@ impl Target {
             self.pool.get(url)
         };
         let authenticator = self.transport.authenticator.as_ref().filter(|_| group.needs_token);
-        if let Some(token) = authenticator.and_then(|it| it.get_http_token(&self.endpoint)) {
+        if let Some(authenticator) = authenticator
+            && let Some(token) = authenticator.get_http_token(&self.endpoint).await?
+        {
             request = request.header(TOKEN_HEADER, token.to_string());
         }
         let response = request.send().await.map_err(convert_error)?;

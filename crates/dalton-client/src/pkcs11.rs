@@ -3,7 +3,7 @@
 //! A key is three objects with one label: an Ed25519 key pair, and an HMAC key from which the module
 //! derives each auction's sealing secret. Neither secret key leaves the module.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Mutex;
 
@@ -13,6 +13,7 @@ use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, UserType};
+use cryptoki::slot::Slot;
 use cryptoki::types::AuthPin;
 use dalton_types::{
     BidSigner, Digest, Domain, Ed25519, PublicKey, Signature, SignatureCheck, SignatureScheme,
@@ -28,6 +29,9 @@ const URI_ATTRIBUTES: [&str; 4] = ["token", "object", "module-path", "pin-source
 /// The DER encoding of the object identifier 1.3.101.112.
 const ED25519_PARAMETERS: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 
+/// By serial number and label, the hash of the PIN of this process's last login to each token.
+static ACCEPTED_PINS: Mutex<BTreeMap<(String, String), Digest>> = Mutex::new(BTreeMap::new());
+
 /// No variant quotes the URI or the PIN.
 #[derive(Debug, thiserror::Error)]
 pub enum Pkcs11Error {
@@ -42,6 +46,8 @@ pub enum Pkcs11Error {
     WrongCount { kind: &'static str, label: String, count: usize, expected: usize },
     #[error("the PKCS #11 objects are not one Ed25519 key pair")]
     InvalidKeyPair,
+    #[error("the PKCS #11 token has rejected the PIN; open the key again with the current one")]
+    OutdatedPin,
     #[error("the PKCS #11 module failed: {0}")]
     Module(Error),
 }
@@ -52,10 +58,25 @@ impl From<Error> for Pkcs11Error {
     }
 }
 
+/// After a failure of the module it opens a new session, so it works again when the module does.
 pub struct Pkcs11Key {
-    objects: Mutex<LabelledObjects>,
-    private_key: ObjectHandle,
+    state: Mutex<KeyState>,
     public_key: PublicKey,
+}
+
+struct KeyState {
+    location: Location,
+    /// With the private key.
+    session: Option<(LabelledObjects, ObjectHandle)>,
+}
+
+/// What a URI names.
+struct Location {
+    module: Pkcs11,
+    token_label: String,
+    label: String,
+    /// `None` once the token has rejected it, because further attempts would lock the token.
+    pin: Option<Zeroizing<String>>,
 }
 
 /// A logged-in session, and the label of the key's objects.
@@ -64,8 +85,8 @@ struct LabelledObjects {
     label: String,
 }
 
-impl LabelledObjects {
-    fn open_session(uri: &str, is_writable: bool) -> Result<Self, Pkcs11Error> {
+impl Location {
+    fn from_uri(uri: &str) -> Result<Self, Pkcs11Error> {
         let mut attributes = parse_uri(uri).ok_or(Pkcs11Error::InvalidUri)?;
         let mut take_attribute = |name| attributes.remove(name).ok_or(Pkcs11Error::InvalidUri);
         let read_variable = |name| std::env::var(name).map_err(|_| Pkcs11Error::InvalidUri);
@@ -77,25 +98,55 @@ impl LabelledObjects {
                 .map_err(Pkcs11Error::UnreadablePin)?,
             Err(_) => read_variable("DALTON_PKCS11_PIN")?,
         });
+        Ok(Self { module: Pkcs11::new(module_path)?, token_label, label, pin: Some(pin) })
+    }
 
-        let module = Pkcs11::new(module_path)?;
+    fn open_session(&mut self, is_writable: bool) -> Result<LabelledObjects, Pkcs11Error> {
+        let module = &self.module;
         let arguments = CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK);
-        ignore_error(module.initialize(arguments), RvError::CryptokiAlreadyInitialized)?;
+        match module.initialize(arguments) {
+            Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+            result => result?,
+        }
         let mut slots = module.get_slots_with_initialized_token()?;
         slots.retain(|&slot| {
-            module.get_token_info(slot).is_ok_and(|token| token.label() == token_label)
+            module.get_token_info(slot).is_ok_and(|token| token.label() == self.token_label)
         });
-        let slot = take_single(&slots, "tokens", &token_label)?;
+        let slot = take_single(&slots, "tokens", &self.token_label)?;
         let session = if is_writable {
             module.open_rw_session(slot)?
         } else {
             module.open_ro_session(slot)?
         };
-        let pin = AuthPin::from(pin.trim_end_matches(['\r', '\n']));
-        ignore_error(session.login(UserType::User, Some(&pin)), RvError::UserAlreadyLoggedIn)?;
-        Ok(Self { session, label })
+        self.log_in(slot, &session)?;
+        Ok(LabelledObjects { session, label: self.label.clone() })
     }
 
+    /// A login covers all sessions of the process, and the module checks no PIN while it lasts. So
+    /// another PIN than the accepted one ends it, after which the other keys log in again.
+    fn log_in(&mut self, slot: Slot, session: &Session) -> Result<(), Pkcs11Error> {
+        let pin = self.pin.as_ref().ok_or(Pkcs11Error::OutdatedPin)?.trim_end_matches(['\r', '\n']);
+        let (pin_hash, pin) = (Digest::hash_bytes(pin.as_bytes()), AuthPin::from(pin));
+        let serial_number = self.module.get_token_info(slot)?.serial_number().to_owned();
+        let token = (serial_number, self.token_label.clone());
+        let mut accepted_pins = lock_mutex(&ACCEPTED_PINS);
+        let mut result = session.login(UserType::User, Some(&pin));
+        if let Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) = result {
+            if accepted_pins.get(&token) == Some(&pin_hash) {
+                return Ok(());
+            }
+            result = session.logout().and_then(|()| session.login(UserType::User, Some(&pin)));
+        }
+        match result {
+            Ok(()) => drop(accepted_pins.insert(token, pin_hash)),
+            Err(Error::Pkcs11(RvError::PinIncorrect, _)) => self.pin = None,
+            Err(_) => {}
+        }
+        Ok(result?)
+    }
+}
+
+impl LabelledObjects {
     fn get_label_attribute(&self) -> Attribute {
         Attribute::Label(self.label.clone().into_bytes())
     }
@@ -109,20 +160,75 @@ impl LabelledObjects {
             self.session.find_objects(&[Attribute::Class(class), self.get_label_attribute()])?;
         take_single(&objects, kind, &self.label)
     }
+
+    /// Returns the private key, and the public key that verifies its signatures.
+    fn find_key_pair(&self) -> Result<(ObjectHandle, PublicKey), Pkcs11Error> {
+        let private_key = self.find_object(ObjectClass::PRIVATE_KEY, "private keys")?;
+        let public_object = self.find_object(ObjectClass::PUBLIC_KEY, "public keys")?;
+        let public_key =
+            match self.session.get_attributes(public_object, &[AttributeType::EcPoint])?.pop() {
+                // Some modules wrap the point in a DER octet string.
+                Some(Attribute::EcPoint(point)) => point.last_chunk().copied().map(PublicKey),
+                _ => None,
+            };
+        let public_key = public_key.ok_or(Pkcs11Error::InvalidKeyPair)?;
+        self.sign_digest(private_key, public_key, Domain::Reply, Digest::ZERO)?;
+        Ok((private_key, public_key))
+    }
+
+    /// Verifies the signature, because a module can give an outdated handle to another key.
+    fn sign_digest(
+        &self,
+        private_key: ObjectHandle,
+        public_key: PublicKey,
+        domain: Domain,
+        digest: Digest,
+    ) -> Result<Signature, Pkcs11Error> {
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let bytes =
+            self.session.sign(&mechanism, private_key, &domain.create_signed_bytes(&digest))?;
+        let signature = Signature(bytes.try_into().map_err(|_| Pkcs11Error::InvalidKeyPair)?);
+        let check = SignatureCheck { domain, digest, public_key, signature };
+        Ed25519.verify_all(&[check]).then_some(signature).ok_or(Pkcs11Error::InvalidKeyPair)
+    }
+
+    /// Adds each new object to `created`. The HMAC key comes first, so that not even a crash leaves
+    /// a key pair that cannot seal.
+    fn generate_keys(&self, created: &mut Vec<ObjectHandle>) -> Result<(), Pkcs11Error> {
+        use Attribute::{EcParams, Extractable, Private, Sensitive, Sign, Token, ValueLen};
+        let (session, label) = (&self.session, self.get_label_attribute());
+        let public = [label.clone(), Token(true), EcParams(ED25519_PARAMETERS.into())];
+        let private =
+            [label, Token(true), Private(true), Sensitive(true), Extractable(false), Sign(true)];
+        let hmac = [Attribute::KeyType(KeyType::GENERIC_SECRET), ValueLen(32.into())];
+        let hmac = [&private[..], &hmac].concat();
+        created.push(session.generate_key(&Mechanism::GenericSecretKeyGen, &hmac)?);
+        let pair =
+            session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?;
+        created.extend(<[_; 2]>::from(pair));
+        Ok(())
+    }
+
+    fn derive_secret(&self, context: &[u8]) -> Result<Zeroizing<Vec<u8>>, Pkcs11Error> {
+        let key = self.find_object(ObjectClass::SECRET_KEY, "HMAC keys")?;
+        Ok(Zeroizing::new(self.session.sign(&Mechanism::Sha256Hmac, key, context)?))
+    }
 }
 
 impl Pkcs11Key {
     /// `uri` follows RFC 7512.
     pub fn open(uri: &str) -> Result<Self, Pkcs11Error> {
-        Self::from_objects(LabelledObjects::open_session(uri, false)?)
+        let mut location = Location::from_uri(uri)?;
+        let objects = location.open_session(false)?;
+        let key_pair = objects.find_key_pair()?;
+        Ok(Self::new(location, objects, key_pair))
     }
 
-    /// Creates the objects in the token, which must have none with the label.
+    /// Creates the objects in the token, which must have none with the label. A failure leaves none.
     pub fn generate(uri: &str) -> Result<Self, Pkcs11Error> {
-        use Attribute::{EcParams, Extractable, Private, Sensitive, Sign, Token, ValueLen};
-        let objects = LabelledObjects::open_session(uri, true)?;
-        let (session, label) = (&objects.session, objects.get_label_attribute());
-        if let count @ 1.. = session.find_objects(std::slice::from_ref(&label))?.len() {
+        let mut location = Location::from_uri(uri)?;
+        let objects = location.open_session(true)?;
+        if let count @ 1.. = objects.session.find_objects(&[objects.get_label_attribute()])?.len() {
             return Err(Pkcs11Error::WrongCount {
                 kind: "objects",
                 label: objects.label,
@@ -130,48 +236,43 @@ impl Pkcs11Key {
                 expected: 0,
             });
         }
-        let public = [label.clone(), Token(true), EcParams(ED25519_PARAMETERS.into())];
-        let mut secret = vec![
-            label,
-            Token(true),
-            Private(true),
-            Sensitive(true),
-            Extractable(false),
-            Sign(true),
-        ];
-        session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &secret)?;
-        secret.extend([Attribute::KeyType(KeyType::GENERIC_SECRET), ValueLen(32.into())]);
-        session.generate_key(&Mechanism::GenericSecretKeyGen, &secret)?;
-        Self::from_objects(objects)
+        let mut created = Vec::new();
+        let result = objects.generate_keys(&mut created).and_then(|()| objects.derive_secret(&[0]));
+        let key_pair = result.and_then(|_| objects.find_key_pair()).inspect_err(|_| {
+            // The first error is the one to report.
+            created.iter().rev().for_each(|&object| drop(objects.session.destroy_object(object)));
+        })?;
+        Ok(Self::new(location, objects, key_pair))
     }
 
-    fn from_objects(objects: LabelledObjects) -> Result<Self, Pkcs11Error> {
-        let private_key = objects.find_object(ObjectClass::PRIVATE_KEY, "private keys")?;
-        let public_object = objects.find_object(ObjectClass::PUBLIC_KEY, "public keys")?;
-        let public_key =
-            match objects.session.get_attributes(public_object, &[AttributeType::EcPoint])?.pop() {
-                // Some modules wrap the point in a DER octet string.
-                Some(Attribute::EcPoint(point)) => point.last_chunk().copied().map(PublicKey),
-                _ => None,
-            };
-        let public_key = public_key.ok_or(Pkcs11Error::InvalidKeyPair)?;
-        let key = Self { objects: Mutex::new(objects), private_key, public_key };
-        let (domain, digest) = (Domain::Reply, Digest::ZERO);
-        let check = SignatureCheck {
-            domain,
-            digest,
-            public_key,
-            signature: key.try_sign(domain, &digest)?,
-        };
-        Ed25519.verify_all(&[check]).then_some(key).ok_or(Pkcs11Error::InvalidKeyPair)
+    fn new(
+        location: Location,
+        objects: LabelledObjects,
+        (private_key, public_key): (ObjectHandle, PublicKey),
+    ) -> Self {
+        let state = KeyState { location, session: Some((objects, private_key)) };
+        Self { state: Mutex::new(state), public_key }
     }
 
-    fn try_sign(&self, domain: Domain, digest: &Digest) -> Result<Signature, Pkcs11Error> {
-        let message = domain.create_signed_bytes(digest);
-        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        let bytes =
-            lock_mutex(&self.objects).session.sign(&mechanism, self.private_key, &message)?;
-        bytes.try_into().map(Signature).map_err(|_| Pkcs11Error::InvalidKeyPair)
+    /// Calls `operation` with the private key, and after a failure once more in a new session.
+    fn run_operation<T>(
+        &self,
+        operation: impl Fn(&LabelledObjects, ObjectHandle) -> Result<T, Pkcs11Error>,
+    ) -> io::Result<T> {
+        let KeyState { location, session } = &mut *lock_mutex(&self.state);
+        if let Some(Ok(output)) = session.as_ref().map(|(objects, key)| operation(objects, *key)) {
+            return Ok(output);
+        }
+        // The new session can get the handle of the old one, so that is closed first.
+        *session = None;
+        let result = location.open_session(false).and_then(|objects| {
+            let (private_key, public_key) = objects.find_key_pair()?;
+            if public_key != self.public_key {
+                return Err(Pkcs11Error::InvalidKeyPair);
+            }
+            operation(&session.insert((objects, private_key)).0, private_key)
+        });
+        result.map_err(io::Error::other)
     }
 }
 
@@ -180,22 +281,24 @@ impl Signer for Pkcs11Key {
         self.public_key
     }
 
-    /// If the module fails, this logs the cause and returns an invalid signature. Submitting that
-    /// has the final outcome [`dalton_types::Refusal::InvalidSignature`].
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature {
-        self.try_sign(domain, digest)
-            .inspect_err(|error| tracing::error!("{error}"))
-            .unwrap_or(Signature::ZERO)
+        self.try_sign_digest(domain, digest).unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    fn try_sign_digest(&self, domain: Domain, digest: &Digest) -> io::Result<Signature> {
+        self.run_operation(|objects, key| {
+            objects.sign_digest(key, self.public_key, domain, *digest)
+        })
+    }
+
+    fn is_blocking(&self) -> bool {
+        true
     }
 }
 
 impl BidSigner for Pkcs11Key {
     fn derive_sealing_secret(&self, context: &[u8]) -> io::Result<Zeroizing<[u8; 32]>> {
-        let objects = lock_mutex(&self.objects);
-        let key =
-            objects.find_object(ObjectClass::SECRET_KEY, "HMAC keys").map_err(io::Error::other)?;
-        let secret = objects.session.sign(&Mechanism::Sha256Hmac, key, context);
-        let secret = Zeroizing::new(secret.map_err(io::Error::other)?);
+        let secret = self.run_operation(|objects, _| objects.derive_secret(context))?;
         secret[..].try_into().map(Zeroizing::new).map_err(io::Error::other)
     }
 }
@@ -221,13 +324,5 @@ fn take_single<T: Copy>(found: &[T], kind: &'static str, label: &str) -> Result<
             count: found.len(),
             expected: 1,
         }),
-    }
-}
-
-/// A process initializes a module and logs into a token once, for all its keys.
-fn ignore_error(result: Result<(), Error>, ignored: RvError) -> Result<(), Error> {
-    match result {
-        Err(Error::Pkcs11(code, _)) if code == ignored => Ok(()),
-        result => result,
     }
 }

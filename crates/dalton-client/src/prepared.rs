@@ -65,23 +65,23 @@ impl PreparedFile {
         cutoff_ms: Timestamp,
         clock_offset_ms: i64,
         operations: Vec<Operation>,
-    ) -> Self {
+    ) -> std::io::Result<Self> {
         let chain_id = client.get_context().chain_id;
         let nonce = derive_nonce(cutoff_ms, &operations);
         let sign_operation = |operation| {
             let body = TransactionBody::new(sender, chain_id, nonce, Timestamp(0), operation);
-            Transaction::sign(sender, body)
+            Transaction::try_sign(sender, body)
         };
         let convert_round_trip = |(validator, round_trip): (ValidatorIndex, Duration)| {
             (validator.0, round_trip.as_millis().try_into().unwrap_or(u16::MAX))
         };
-        Self {
+        Ok(Self {
             version: PREPARED_FILE_VERSION,
             cutoff_ms,
             clock_offset_ms,
             round_trips_ms: client.get_round_trips().into_iter().map(convert_round_trip).collect(),
-            transactions: operations.into_iter().map(sign_operation).collect(),
-        }
+            transactions: operations.into_iter().map(sign_operation).collect::<Result<_, _>>()?,
+        })
     }
 
     /// Only the owner may read the file: the opening key also decrypts a bid that was never sent.

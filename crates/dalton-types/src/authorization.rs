@@ -33,8 +33,14 @@ pub struct KeySignature {
 }
 
 impl KeySignature {
+    /// Acts as [`Self::try_sign`], and panics if a hardware key fails.
     pub fn sign(signer: &dyn Signer, domain: Domain, digest: &Digest) -> Self {
-        Self { public_key: signer.get_public_key(), signature: signer.sign_digest(domain, digest) }
+        Self::try_sign(signer, domain, digest).expect("`signer` has failed")
+    }
+
+    pub fn try_sign(signer: &dyn Signer, domain: Domain, digest: &Digest) -> std::io::Result<Self> {
+        let signature = signer.try_sign_digest(domain, digest)?;
+        Ok(Self { public_key: signer.get_public_key(), signature })
     }
 }
 

@@ -107,6 +107,14 @@ impl ChainContext {
         signer.sign_digest(M::DOMAIN, &self.hash_message(message))
     }
 
+    pub fn try_sign_message<M: Signable>(
+        &self,
+        signer: &dyn Signer,
+        message: &M,
+    ) -> std::io::Result<Signature> {
+        signer.try_sign_digest(M::DOMAIN, &self.hash_message(message))
+    }
+
     /// Returns `None` if `validator` is not in the set.
     pub fn create_check<M: Signable>(
         &self,

@@ -137,7 +137,20 @@ pub trait SignatureScheme: Send + Sync {
 /// Signs with one private key.
 pub trait Signer: Send + Sync {
     fn get_public_key(&self) -> PublicKey;
+
+    /// # Panics
+    ///
+    /// If [`Self::try_sign_digest`] fails, which only a hardware key does.
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature;
+
+    fn try_sign_digest(&self, domain: Domain, digest: &Digest) -> std::io::Result<Signature> {
+        Ok(self.sign_digest(domain, digest))
+    }
+
+    /// Returns whether signing waits for a device.
+    fn is_blocking(&self) -> bool {
+        false
+    }
 
     /// Returns the account for which it acts.
     fn get_account(&self) -> PublicKey {
@@ -166,6 +179,14 @@ impl Signer for AccountSigner {
 
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature {
         self.key.sign_digest(domain, digest)
+    }
+
+    fn try_sign_digest(&self, domain: Domain, digest: &Digest) -> std::io::Result<Signature> {
+        self.key.try_sign_digest(domain, digest)
+    }
+
+    fn is_blocking(&self) -> bool {
+        self.key.is_blocking()
     }
 
     fn get_account(&self) -> PublicKey {

@@ -181,33 +181,55 @@ impl TransactionBody {
 }
 
 impl Transaction {
-    /// Signs `operation` with a random nonce.
+    /// Acts as [`Self::try_create`], and panics if a hardware key fails.
     pub fn create(
         signer: &dyn Signer,
         chain_id: ChainId,
         expiry_ms: Timestamp,
         operation: Operation,
     ) -> Self {
-        let nonce = Nonce(rand::random());
-        Self::sign(signer, TransactionBody::new(signer, chain_id, nonce, expiry_ms, operation))
+        Self::try_create(signer, chain_id, expiry_ms, operation).expect("`signer` has failed")
     }
 
+    /// Acts as [`Self::try_sign`], and panics if a hardware key fails.
     pub fn sign(signer: &dyn Signer, body: TransactionBody) -> Self {
+        Self::try_sign(signer, body).expect("`signer` has failed")
+    }
+
+    /// Acts as [`Self::try_sign_jointly`], and panics if a hardware key fails.
+    pub fn sign_jointly(signers: &[&dyn Signer], body: TransactionBody) -> Self {
+        Self::try_sign_jointly(signers, body).expect("one of `signers` has failed")
+    }
+
+    /// Signs `operation` with a random nonce.
+    pub fn try_create(
+        signer: &dyn Signer,
+        chain_id: ChainId,
+        expiry_ms: Timestamp,
+        operation: Operation,
+    ) -> io::Result<Self> {
+        let nonce = Nonce(rand::random());
+        Self::try_sign(signer, TransactionBody::new(signer, chain_id, nonce, expiry_ms, operation))
+    }
+
+    pub fn try_sign(signer: &dyn Signer, body: TransactionBody) -> io::Result<Self> {
         if body.version == KEYED_TRANSACTION_VERSION {
-            return Self::sign_jointly(&[signer], body);
+            return Self::try_sign_jointly(&[signer], body);
         }
         let transaction = Self::from_parts(body, Signature::ZERO);
-        let signature = signer.sign_digest(Domain::Transaction, &transaction.id.get_body_hash());
-        Self { authorization: Authorization::FirstKey(signature), ..transaction }
+        let digest = transaction.id.get_body_hash();
+        let signature = signer.try_sign_digest(Domain::Transaction, &digest)?;
+        Ok(Self { authorization: Authorization::FirstKey(signature), ..transaction })
     }
 
     /// Sets the version of `body` to the one that names its signers.
-    pub fn sign_jointly(signers: &[&dyn Signer], body: TransactionBody) -> Self {
+    pub fn try_sign_jointly(signers: &[&dyn Signer], body: TransactionBody) -> io::Result<Self> {
         let body = TransactionBody { version: KEYED_TRANSACTION_VERSION, ..body };
         let digest = Digest::hash_value(&body);
-        let signatures =
-            signers.iter().map(|&signer| KeySignature::sign(signer, Domain::Transaction, &digest));
-        Self::new(body, Authorization::Keys(signatures.collect()))
+        let signatures = signers
+            .iter()
+            .map(|&signer| KeySignature::try_sign(signer, Domain::Transaction, &digest));
+        Ok(Self::new(body, Authorization::Keys(signatures.collect::<io::Result<_>>()?)))
     }
 
     pub fn from_parts(body: TransactionBody, signature: Signature) -> Self {

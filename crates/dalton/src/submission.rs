@@ -63,6 +63,8 @@ pub struct Session {
     pub client: Client,
     /// Replaces the lookup of the cluster time, from which the expiry counts.
     pub assumed_time_ms: Option<Timestamp>,
+    /// See [`Self::sign_in_advance`].
+    signed_transactions: Vec<Transaction>,
     arguments: SubmissionArguments,
     output: Output,
     interrupts: Interrupts,
@@ -148,7 +150,15 @@ impl SubmissionArguments {
         let client = self.connection.create_client_with(Vec::new(), round_trips)?;
         client.set_default_reader(std::sync::Arc::new(key.clone()));
         let interrupts = Interrupts::register()?;
-        Ok(Session { key, client, assumed_time_ms: None, arguments: self, output, interrupts })
+        Ok(Session {
+            key,
+            client,
+            assumed_time_ms: None,
+            signed_transactions: Vec::new(),
+            arguments: self,
+            output,
+            interrupts,
+        })
     }
 }
 
@@ -230,6 +240,23 @@ impl Session {
         Ok(self.send_operations(vec![operation]).await?.remove(0))
     }
 
+    /// Signs now what the next submission sends at `send_at_ms`, which must be `operations`.
+    pub fn sign_in_advance(
+        &mut self,
+        operations: &[Operation],
+        send_at_ms: Timestamp,
+    ) -> Result<()> {
+        let expiry_ms = send_at_ms.add_ms(DEFAULT_EXPIRY_MS);
+        let transactions = operations.iter().map(|it| self.sign_operation(expiry_ms, it.clone()));
+        self.signed_transactions = transactions.collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    fn sign_operation(&self, expiry_ms: Timestamp, operation: Operation) -> Result<Transaction> {
+        Transaction::try_create(&self.key, self.client.get_context().chain_id, expiry_ms, operation)
+            .context("nothing was submitted, because signing failed")
+    }
+
     async fn send_operations(&mut self, operations: Vec<Operation>) -> Result<Vec<Submission>> {
         let now_ms = match self.assumed_time_ms {
             Some(time_ms) => time_ms,
@@ -237,6 +264,10 @@ impl Session {
         };
         let expiry_ms = now_ms.add_ms(DEFAULT_EXPIRY_MS);
         let (chain_id, is_group) = (self.client.get_context().chain_id, operations.len() > 1);
+        // A suspension or a corrected clock can have used up the lifetime of those signed in advance.
+        let mut signed = std::mem::take(&mut self.signed_transactions)
+            .into_iter()
+            .filter(|it| it.get_id().get_expiry_ms() >= now_ms.add_ms(DEFAULT_EXPIRY_MS / 2));
         let mut submissions = Vec::new();
         for (number, operation) in (1..).zip(operations) {
             let number = is_group.then_some(number);
@@ -249,7 +280,8 @@ impl Session {
                 submissions.push(Submission::Proposed(report));
                 continue;
             }
-            let transaction = Transaction::create(&self.key, chain_id, expiry_ms, operation);
+            let transaction =
+                signed.next().map_or_else(|| self.sign_operation(expiry_ms, operation), Ok)?;
             let path = choose_certificate_path(
                 self.arguments.certificate.as_deref(),
                 transaction.get_id(),

@@ -60,7 +60,7 @@ impl ApproveArguments {
             report.text += "\nNothing is signed. To sign it, add --key and --output.";
             return Ok(report);
         };
-        file.add_approval(&load_signer(&key, None)?);
+        file.add_approval(&load_signer(&key, None)?)?;
         file.verify(&context)?;
         file.save(&path)?;
         let mut report = describe_proposal(&file);

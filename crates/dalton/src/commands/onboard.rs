@@ -281,15 +281,15 @@ impl Onboarding {
         let expiry_ms = self.client.estimate_cluster_time().await?.add_ms(DEFAULT_EXPIRY_MS);
         let chain_id = self.client.get_context().chain_id;
         let signers = Vec::from_iter(self.keys.iter().map(|key| key as &dyn Signer));
-        let transactions = Vec::from_iter(chunk.iter().map(|(_, operation)| {
+        let transactions = Result::<Vec<_>, _>::from_iter(chunk.iter().map(|(_, operation)| {
             let nonce = Nonce(rand::random());
             let body =
                 TransactionBody::new(signers[0], chain_id, nonce, expiry_ms, operation.clone());
             match signers[..] {
-                [signer] => Transaction::sign(signer, body),
-                _ => Transaction::sign_jointly(&signers, body),
+                [signer] => Transaction::try_sign(signer, body),
+                _ => Transaction::try_sign_jointly(&signers, body),
             }
-        }));
+        }))?;
         let deadline = Some(Instant::now() + self.timeout);
         let options = SubmitOptions { deadline, ..SubmitOptions::default() };
         let results = self.client.submit_all(transactions.clone(), options).await;

@@ -53,9 +53,12 @@ impl Arguments {
         let expiry_ms = client.get_cluster_time().await?.add_ms(self.lifetime.as_millis() as u64);
         let account = self.account.unwrap_or(key.get_public_key());
         let audience = Audience::HttpPort { index, node_key, expiry_ms };
-        let token =
-            ReadToken::sign(&context, &AccountSigner { account, key: Arc::new(key) }, audience)
-                .to_string();
+        let token = ReadToken::try_sign(
+            &context,
+            &AccountSigner { account, key: Arc::new(key) },
+            audience,
+        )?
+        .to_string();
         Ok(Report::new(token.clone(), json!({ "token": token, "expiry_ms": expiry_ms })))
     }
 }

@@ -1,3 +1,8 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use dalton_client::{Client, ClientConfig, Outcome, files};
+use dalton_types::{Digest, Domain, Operation, PrivateKey, PublicKey, Signature, Signer};
 use serde_json::Value;
 
 use crate::support::*;
@@ -92,6 +97,106 @@ fn two_owners_onboard_a_bank_that_bids_from_a_module_and_is_recovered() {
         workspace.run_json(0, &format!("account get {bank} --key new.key --account {bank}"));
     assert_eq!(account["balance_cents"], 399_900);
     assert!(account["pending_recovery"].is_null());
+}
+
+#[test]
+fn a_failed_key_generation_leaves_no_object_in_the_module() {
+    let workspace = Workspace::new();
+    create_token(&workspace);
+    let (config, command) =
+        (workspace.read_file("softhsm2.conf"), format!("key generate -o {HSM_KEY}"));
+    let mechanisms = ["GENERIC_SECRET_KEY_GEN", "EC_EDWARDS_KEY_PAIR_GEN", "SHA256_HMAC", "EDDSA"];
+    for missing in ["SHA256_HMAC", "EDDSA"] {
+        let enabled = mechanisms.iter().filter(|&&name| name != missing);
+        let enabled = Vec::from_iter(enabled.map(|name| format!("CKM_{name}"))).join(",");
+        workspace.write_file("softhsm2.conf", format!("{config}slots.mechanisms = {enabled}\n"));
+        workspace.assert_error(1, &command, "the PKCS #11 module failed");
+    }
+    workspace.write_file("softhsm2.conf", config);
+    workspace.run_json(0, &command);
+}
+
+#[test]
+fn bids_with_a_lead_are_signed_before_the_wait() {
+    let workspace = Workspace::new();
+    let _testnet = workspace.start_testnet(4);
+    create_token(&workspace);
+    let key = workspace.run_json(0, &format!("key generate -o {HSM_KEY}"));
+    let address = get_text(&key["address"]);
+    workspace.run_json(0, &format!("account register {address} --key operator.key"));
+    let created = workspace.run_json(0, "auction create --direction borrow --offering 60.00 --lot 10.00 --no-reserve-rate --cutoff +1h --maturity +1d --key operator.key");
+    let id = get_text(&created["auction_id"]);
+    workspace.write_file("bids.csv", "amount,rate\n40,4%\n10,5%\n");
+    let prepared = workspace.run_json(
+        0,
+        &format!("auction bid --auction {id} --sheet bids.csv --prepare bids.json --key {HSM_KEY}"),
+    );
+    let send_at_ms = dalton_client::read_system_time_ms().0 + 15_000;
+    let lead_ms = prepared["cutoff_ms"].as_u64().unwrap() - send_at_ms;
+    let mut process = workspace.spawn_command(&format!(
+        "auction send bids.json --lead {lead_ms}ms --json --key {HSM_KEY}"
+    ));
+    read_lines_until(process.0.stderr.as_mut().unwrap(), "Sending at");
+    std::fs::remove_dir_all(workspace.get_path("tokens")).unwrap();
+    let report: Value = serde_json::from_str(&process.wait_for_exit(0).0).unwrap();
+    assert_eq!(report["success_count"], 2);
+}
+
+struct UnreliableDevice {
+    key: PrivateKey,
+    is_working: AtomicBool,
+    attempt_count: AtomicUsize,
+}
+
+impl Signer for UnreliableDevice {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn sign_digest(&self, _: Domain, _: &Digest) -> Signature {
+        unreachable!("a client must call try_sign_digest")
+    }
+
+    fn try_sign_digest(&self, domain: Domain, digest: &Digest) -> std::io::Result<Signature> {
+        self.attempt_count.fetch_add(1, Ordering::SeqCst);
+        match self.is_working.load(Ordering::SeqCst) {
+            true => Ok(self.key.sign_digest(domain, digest)),
+            false => Err(std::io::Error::other("the device is unplugged")),
+        }
+    }
+
+    fn is_blocking(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_failed_reading_key_stops_no_submission_and_reads_again_once_it_works() {
+    let workspace = Workspace::new();
+    let testnet = workspace.start_testnet(4);
+    let device = Arc::new(UnreliableDevice {
+        key: files::load_private_key(&workspace.get_path("alice.key")).unwrap(),
+        is_working: false.into(),
+        attempt_count: 0.into(),
+    });
+    let (layout, account) = (testnet.get_layout(), device.get_public_key());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let config = ClientConfig::new(layout.get_endpoints());
+        let client = Client::new(layout.get_context().clone(), config).unwrap();
+        client.set_default_reader(device.clone());
+        let transfer =
+            Operation::Transfer { recipient: account, amount_cents: 1, memo: Vec::new() };
+        let transaction = client.create_transaction(&device.key, transfer.clone()).await.unwrap();
+        assert!(matches!(client.submit(transaction).await, Ok(Outcome::Committed(_))));
+        assert_eq!(device.attempt_count.load(Ordering::SeqCst), 0);
+
+        let signing_error = client.create_transaction(&*device, transfer).await.unwrap_err();
+        for error in [signing_error, client.get_account(account).await.unwrap_err()] {
+            assert!(error.to_string().contains("the device is unplugged"), "{error}");
+        }
+        device.is_working.store(true, Ordering::SeqCst);
+        assert!(client.get_account(account).await.unwrap().value.is_some());
+    });
 }
 
 #[test]

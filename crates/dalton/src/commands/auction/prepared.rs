@@ -59,6 +59,7 @@ pub async fn save_operations(
     let clock_offset_ms = now_ms.0.wrapping_sub(read_local_time().0) as i64;
     let labels: Vec<_> = operations.iter().map(describe_operation).collect();
     PreparedFile::sign(&session.client, &session.key, cutoff_ms, clock_offset_ms, operations)
+        .context("nothing was prepared")?
         .save(path)?;
     let mut report = Report::new("", json!({ "status": "prepared" }));
     report.add_field("Prepared", labels.join(", "), "operation_count", labels.len());
@@ -93,6 +94,9 @@ impl SendArguments {
         };
         session.check_certificate_paths(operations.len())?;
         let send_at_ms = file.cutoff_ms.subtract_ms(lead_ms);
+        if clock.read_time() < send_at_ms {
+            session.sign_in_advance(&operations, send_at_ms)?;
+        }
         output.print_notice(&format_field("Sending at", format_time(send_at_ms)));
         session.run_lookup(clock.wait_until(&client, send_at_ms, file.cutoff_ms)).await?;
         let report = submit_operations(&mut session, &clock, operations.clone()).await?;
