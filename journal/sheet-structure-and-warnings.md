@@ -23,5 +23,8 @@
 
 **Cost.** A comment such as `on hold` or `pending` was refused, and is now sent with a warning. Under a `Status` heading it is still refused.
 
+**Later.** That cost was a wrong answer, and needless: as a whole cell, those words are never an ordinary comment. They are refused again (`a_comment_that_is_only_a_status_excludes_its_row`).
+Free text that excludes a row stays open, because only the third option above covers it. Its deleted test, `known_issue_free_text_that_excludes_a_row_is_not_understood`, is back.
+
 **A time with a zone annotation** had a similar cause: `jiff::Timestamp` accepts `[Europe/Berlin]` and ignores it. The text is now also parsed as a `jiff::Zoned`, which
 refuses a contradiction, a skipped local time and an unknown zone. It uses the system's database, because a bundled one would age with the binary.

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    Digest, MoneySupply, PublicKey, RulesVersion, TransactionResult, encode,
-    normalize_payment_reference,
+    Digest, MAX_PAYMENT_REFERENCE_BYTES, MoneySupply, PublicKey, RulesVersion, TransactionResult,
+    encode, normalize_payment_reference,
 };
 
 use crate::collections::PersistentMap;
@@ -65,19 +65,29 @@ impl Money {
     fn check_reference(&self, payment: Payment<'_>) -> Result<(), TransactionResult> {
         let (reference_hash, content_hash) = payment.compute_hashes();
         let earlier_hash = self.payments.get(&reference_hash);
-        let is_in_version_4 = [payment.compute_version_4_hash(), reference_hash]
-            .map(|hash| self.reference_hashes.contains_key(&hash));
         if payment.rules_version < RulesVersion::V5 {
-            if is_in_version_4[0] {
+            if self.reference_hashes.contains_key(&payment.compute_version_4_hash()) {
                 return Err(TransactionResult::PaymentAlreadyApplied);
             }
         } else if earlier_hash == Some(&content_hash) {
             return Err(TransactionResult::PaymentAlreadyApplied);
-        } else if earlier_hash.is_some() || is_in_version_4.contains(&true) {
+        } else if earlier_hash.is_some() || self.has_version_4_reference(payment.reference) {
             return Err(TransactionResult::ReferenceInUse);
         }
         let has_room = self.reference_hashes.len() + self.payments.len() < MAX_PAYMENT_COUNT;
         has_room.then_some(()).ok_or(TransactionResult::LimitExceeded)
+    }
+
+    /// Rules version 4 hashed a number with its leading zeros, so this tries each count of them.
+    fn has_version_4_reference(&self, reference: &str) -> bool {
+        let reference = normalize_payment_reference(reference);
+        let is_number = reference.bytes().all(|byte| byte.is_ascii_digit());
+        let max_length = if is_number { MAX_PAYMENT_REFERENCE_BYTES } else { reference.len() };
+        !self.reference_hashes.is_empty()
+            && (reference.len()..=max_length).any(|length| {
+                let hash = compute_short_hash(format!("{reference:0>length$}").as_bytes());
+                self.reference_hashes.contains_key(&hash)
+            })
     }
 
     fn insert_reference(&mut self, payment: Payment<'_>) {

@@ -29,6 +29,8 @@ const EXCLUSION_WORDS: &str = "annulé* anulad* cancel canceled cancelled cxl* d
     disregard draft exclude excluded ignore obsolete storniert superseded void voided withdraw \
     withdrawn zurückgezogen";
 const EXCLUSION_PHRASES: &str = "donotsend donotsubmit donotuse dontsend dontsubmit dontuse";
+/// These exclude a row only as a whole cell, because ordinary comments contain them too.
+const EXCLUSION_CELLS: &str = "hold onhold pending";
 const TRUE_VALUES: &str = "1 -1 1.0 1.00 1,0 1,00 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
 const FALSE_VALUES: &str = "0 0.0 0.00 0,0 0,00 falsch false faux n nein no non ✗ ✘ ☐ ❌";
 /// The headings of columns that multiply an amount or a rate.
@@ -71,6 +73,7 @@ fn states_exclusion(text: &str) -> bool {
     let joined_words = normalize_name(text);
     has_listed_word(text, EXCLUSION_WORDS)
         || EXCLUSION_PHRASES.split(' ').any(|phrase| joined_words.contains(phrase))
+        || EXCLUSION_CELLS.split(' ').any(|cell| joined_words == cell)
 }
 
 pub fn check_descriptions(table: &Table, unread_indexes: &[usize]) -> Result<()> {

@@ -36,8 +36,9 @@ pub fn parse_table_reference(text: &str) -> Result<String> {
     ensure!(
         !is_formatted_number(&lower_case) && !is_date_or_time(&lower_case),
         "reference {reference:?} looks like a rounded or formatted number or a date, so a \
-         spreadsheet may have rewritten it and the amount could be issued twice; copy the original \
-         into a column of text, or issue this row with `dalton money issue`"
+         spreadsheet may have rewritten it and the amount could be issued twice; restore it from \
+         the settlement bank's record into a column of text. If that record has this very text, \
+         issue the row with `dalton money issue`"
     );
     Ok(reference)
 }

@@ -167,6 +167,8 @@ fn a_used_reference_reports_an_applied_payment_only_for_the_same_account_and_amo
         (earlier_rules, create_issue("017", 1, 5), Applied),
         (earlier_rules, create_issue("17", 1, 5), Applied),
         (earlier_rules, create_issue("017", 2, 6), PaymentAlreadyApplied),
+        (earlier_rules, create_issue("00004711", 1, 5), Applied),
+        (current_rules, create_issue("4711", 1, 5), ReferenceInUse),
         (current_rules, create_issue("017", 1, 5), ReferenceInUse),
         (current_rules, create_issue("0017", 1, 5), ReferenceInUse),
         (current_rules, create_issue("0018", 1, 5), Applied),

@@ -42,3 +42,23 @@ fn counterparties_limit_every_operation_of_the_scope_auction() {
         }
     }
 }
+
+#[test]
+fn an_operators_scoped_key_controls_only_the_operators_own_auctions() {
+    let mut harness = Harness::new();
+    let (other_auctioneer, terms) = (harness.register_auctioneer(), harness.create_terms());
+    let scopes = Scopes { auction: true, ..Scopes::default() };
+    harness.commit_operation(AUCTIONEER, add_key(10, Some(scopes)));
+    for auctioneer in [AUCTIONEER, other_auctioneer] {
+        let (id, cutoff_ms) =
+            (harness.create_auction_as(auctioneer, terms), terms.clearing.cutoff_ms);
+        for operation in [create_cancellation(id), create_postponement(id, cutoff_ms.add_ms(1000))]
+        {
+            let unsigned =
+                harness.fixture.create_transaction(get_key(AUCTIONEER), cutoff_ms, operation);
+            let result =
+                harness.fixture.ledger.check_sender(&name_signers(unsigned.get_body(), &[10]));
+            assert_eq!(result.is_ok(), auctioneer == AUCTIONEER);
+        }
+    }
+}

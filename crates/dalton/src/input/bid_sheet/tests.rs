@@ -113,6 +113,22 @@ fn an_unlabelled_subtotal_is_refused() {
 }
 
 #[test]
+fn a_comment_that_is_only_a_status_excludes_its_row() {
+    for (comment, is_refused) in [("On hold", true), ("pending", true), ("hold to maturity", false)]
+    {
+        let text = format!("amount,rate,comment\n100,4%\n300,5%,{comment}\n");
+        assert_eq!(parse_bid_sheet(&text, AUCTION_ID, 1, false).is_err(), is_refused, "{comment}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the comment excludes the row")]
+fn known_issue_free_text_that_excludes_a_row_is_not_understood() {
+    let text = "amount,rate,comment\n100,4%\n300,5%,the client has changed her mind\n";
+    assert!(parse_bid_sheet(text, AUCTION_ID, 1, false).is_err(), "the comment excludes the row");
+}
+
+#[test]
 fn unread_text_is_quoted_beside_the_count_and_the_total() {
     let get_warning = |text: &str| parse_bid_sheet(text, AUCTION_ID, 1, false).unwrap().warning;
     assert_eq!(get_warning("amount,,rate\n100,,4%\n300,,5%\n"), None);
