@@ -97,12 +97,16 @@ fn create_halted_harness() -> Harness {
 
 #[test]
 fn many_small_blocks_are_requested_at_once_but_few_large_ones() {
-    // The small blocks must also fit the byte windows of the six sources.
-    for (size_bytes, expected_height) in [(500, MAX_WINDOW_BLOCK_COUNT), (1 << 20, 6)] {
+    // The 500-byte blocks also fit the byte windows of the six sources.
+    let max_count = MAX_WINDOW_BLOCK_COUNT;
+    for (size_bytes, expected_heights) in
+        [(500, max_count..=max_count), (1000, 2048..=max_count), (1 << 20, 6..=6)]
+    {
         let mut missing = MissingBlocks::default();
         missing.sizes_bytes.insert(Height(1), size_bytes);
         let requests = request_heights(&mut create_halted_harness(), &mut missing);
-        assert_eq!(requests.iter().map(|(height, _)| *height).max(), Some(expected_height));
+        let height = requests.iter().map(|(height, _)| *height).max().unwrap();
+        assert!(expected_heights.contains(&height), "size_bytes={size_bytes} height={height}");
     }
 }
 
