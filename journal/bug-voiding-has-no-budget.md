@@ -12,3 +12,4 @@ and gets what each block leaves of the budget. The new variant extends the encod
 **Tests.** `one_block_releases_a_bounded_number_of_voided_bidders_and_a_small_book_first` replaces the expected failure, and `rules_version_4_voids_a_large_book_in_one_block` keeps the former rule.
 
 **Open.** Clearing still reads and sorts a whole book in one block. An earlier attempt spread the reading, but the sort of 520,000 bidders still took 229 ms.
+`known_issue_one_block_clears_a_book_of_any_size` is expected to fail.

@@ -258,3 +258,23 @@ fn rules_version_4_voids_a_large_book_in_one_block() {
     assert!(harness.get_auction(auction_id).is_finished());
     assert!(!harness.get_auction(small_id).is_finished());
 }
+
+/// No bidder can be settled before the whole book is cleared.
+#[test]
+#[should_panic(expected = "one block clears more than CLOSED_BIDDERS_PER_BLOCK bidders")]
+fn known_issue_one_block_clears_a_book_of_any_size() {
+    let mut harness = Harness::with_snapshot_interval(1024);
+    let id = harness.create_auction(harness.create_terms());
+    for bidder in harness.register_accounts(CLOSED_BIDDERS_PER_BLOCK + 1, Roles::default()) {
+        harness.queue_operation(bidder, create_bid(id, 0, 0));
+    }
+    harness.close_auction(id);
+    harness.commit_after(1);
+    harness.queue_opening_key(id);
+    assert_eq!(harness.commit_after(1), [Applied]);
+    harness.commit_after(1);
+    assert!(
+        harness.list_settlements(id).is_empty(),
+        "one block clears more than CLOSED_BIDDERS_PER_BLOCK bidders"
+    );
+}
