@@ -8,11 +8,13 @@
 
 **Fix.** Ordinary commit proofs never conflict, so only the at most 126 approved blocks below a recovery block are in doubt.
 
-- Validators store those headers beside the proof, serve them, and compare them with their blocks at every start. One whose last block is at such a height syncs nothing until it has them.
+- Validators store those headers in a file, serve them, and compare them with their blocks at every start. One whose last block is at such a height syncs nothing until it has them.
 - Catch-up takes no ordinarily committed block at such a height. State sync fetches them from the recovery block down, so a peer cannot hand over a discarded one.
 - A stalled validator compares its last 16 proofs with its peers'. Retired keys can forge a recovery, so more than `f` of the current stake must send the rival.
 
 **Wrong guess.** The first design fetched the blocks themselves for the link. Validators prune after ten minutes by default, so every absent validator that returned later would have needed a new disk.
+
+**A fault of the fix.** The headers were first stored in `configurations/`, by another thread than the proofs. Both used that directory's one temporary file, and a validator failed in 1 of 200 runs of a cluster test. They now have their own directory: `proofs_and_ancestries_are_written_concurrently`.
 
 **Tests.** In `cluster/chain_recovery.rs`: `a_validator_halts_if_a_recovery_has_replaced_a_block_below_the_recovery_block`, `a_validator_whose_last_block_is_kept_follows_a_recovery`, and `a_validator_halts_if_a_recovery_has_discarded_its_configuration`, which was an expected failure. In `dalton-consensus`: `a_block_that_a_known_recovery_may_have_discarded_is_not_accepted`.
 

@@ -48,3 +48,9 @@ which no header certifies before height 256. A running chain hides that for 128 
 
 - Split approvals were final until 0.6.0: see [the rounds](bug-split-approvals.md).
 - The record beside the key does not follow a key that is restored from an older backup onto an empty disk. That validator counts toward `f`.
+
+## A test that failed under load
+
+`a_prepared_block_is_discarded_only_if_every_copy_is_damaged` failed with `MissingCertifiedBlock`, in 12 of 200 runs of its first half on a loaded machine. It flipped one bit of a transfer, which destroys the whole frame. That frame sometimes held the record of a committed block on every reporter, below an intact later block, so the refusal was right. The test now destroys the log from that frame on, and its assertions are unchanged.
+
+A wrong guess was that the frame held a batch of key generation. The lost blocks were empty.

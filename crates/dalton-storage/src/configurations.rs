@@ -10,6 +10,8 @@ use crate::directory::{Directory, sync_path, write_atomically};
 use crate::error::{IoContext, Result};
 
 const CONFIGURATION_DIRECTORY: &str = "configurations";
+/// Another thread writes these, and a directory has only one temporary file.
+const ANCESTRY_DIRECTORY: &str = "ancestries";
 
 fn get_path(root: &Path, number: u64) -> PathBuf {
     root.join(CONFIGURATION_DIRECTORY).join(format!("{number:012}"))
@@ -28,7 +30,7 @@ pub(crate) fn write_proof(directory: &Directory, proof: &ConfigurationProof) -> 
 }
 
 fn get_ancestry_path(root: &Path, configuration_number: u64) -> PathBuf {
-    root.join(CONFIGURATION_DIRECTORY).join(format!("ancestry-{configuration_number:012}"))
+    root.join(ANCESTRY_DIRECTORY).join(format!("{configuration_number:012}"))
 }
 
 /// Returns the unverified blocks below the recovery that ends a configuration.
@@ -46,7 +48,7 @@ pub fn write_ancestry(
 }
 
 fn write_file(root: &Path, path: &Path, bytes: &[u8]) -> Result<()> {
-    let parent = root.join(CONFIGURATION_DIRECTORY);
+    let parent = path.with_file_name("");
     fs::create_dir_all(&parent).add_context("create", &parent)?;
     sync_path(root)?;
     write_atomically(path, bytes)

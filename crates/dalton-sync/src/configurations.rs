@@ -14,6 +14,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 const INVALID_PROOF_BACKOFF: Duration = Duration::from_secs(1);
 /// After this long without a commit, at another height than the peers, their last proofs are compared.
 const COMPARISON_THRESHOLD: Duration = Duration::from_secs(5);
+/// Equal heights are nearly always an ordinary outage.
+const EQUAL_HEIGHT_COMPARISON_THRESHOLD: Duration = Duration::from_secs(20);
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -37,12 +39,13 @@ impl ConfigurationFetcher {
         if now < self.next_request_at || peers.is_empty() {
             return;
         }
+        let threshold = match progress.witnessed_height == progress.committed_height {
+            true => EQUAL_HEIGHT_COMPARISON_THRESHOLD,
+            false => COMPARISON_THRESHOLD,
+        };
         let (configuration_number, interval) = if proven_number < progress.configuration_number {
             (proven_number, REQUEST_INTERVAL)
-        } else if proven_number > 0
-            && now >= self.last_commit.1 + COMPARISON_THRESHOLD
-            && progress.witnessed_height != progress.committed_height
-        {
+        } else if proven_number > 0 && now >= self.last_commit.1 + threshold {
             (
                 proven_number.saturating_sub(MAX_CONFIGURATIONS_PER_MESSAGE as u64),
                 COMPARISON_INTERVAL,

@@ -174,13 +174,13 @@ impl Cluster {
     }
 
     /// Runs the validators until each has prepared the block at `prepared_height`. They send no commit
-    /// vote above `committed_height`.
+    /// vote above `committed_height`. Returns the committed height of the last one.
     async fn prepare_blocks(
         &mut self,
         indexes: Range<usize>,
         committed_height: Height,
         prepared_height: Height,
-    ) {
+    ) -> Height {
         let finished_count = Arc::new(AtomicUsize::new(0));
         for index in indexes.clone() {
             let (finished_count, mut is_finished) = (finished_count.clone(), false);
@@ -207,18 +207,22 @@ impl Cluster {
             self.start_node(index, Some(wrap_validator));
         }
         wait_until(async || finished_count.load(Relaxed) == indexes.len()).await;
-        for index in indexes {
-            self.wait_for_height(index, committed_height).await;
-        }
+        let status = self.wait_for_status(indexes.end - 1, |_| true).await;
         self.stop_running_nodes();
+        status.committed_height
     }
 
     /// Validator 3 commits block 1. The others then recover with prepared blocks from height 1 on,
     /// and run until a header names a snapshot.
     async fn recover_above_absent_validator(keeps_block: bool) -> Self {
-        let mut cluster =
-            Self::create(4, |genesis| genesis.parameters.snapshot_interval_blocks = 16);
-        cluster.prepare_blocks(0..4, Height(1), Height(4)).await;
+        // After an early view change, every commit vote is for a later block.
+        let mut cluster = loop {
+            let mut cluster =
+                Self::create(4, |genesis| genesis.parameters.snapshot_interval_blocks = 16);
+            if cluster.prepare_blocks(0..4, Height(1), Height(4)).await == Height(1) {
+                break cluster;
+            }
+        };
         if !keeps_block {
             for index in 0..3 {
                 cluster.delete_data_directory(index);
@@ -232,13 +236,13 @@ impl Cluster {
         cluster
     }
 
+    /// Destroys the data log from the first copy on. That copy's frame can also hold a committed
+    /// block, and the certificate of an intact later one would forbid every recovery.
     fn damage_stored_copies(&self, index: usize, transaction: &Transaction) {
         let path = self.configs[index].data_directory.join("data/000000000000");
         let mut bytes = fs::read(&path).unwrap();
-        assert!(find_bytes(&bytes, &encode(transaction)).is_some());
-        while let Some(offset) = find_bytes(&bytes, &encode(transaction)) {
-            bytes[offset] ^= 1;
-        }
+        let offset = find_bytes(&bytes, &encode(transaction)).unwrap();
+        bytes[offset..].fill(0);
         fs::write(path, bytes).unwrap();
     }
 }
@@ -707,4 +711,24 @@ async fn a_validator_halts_if_a_recovery_has_discarded_its_configuration() {
     cluster.start_node(3, None);
     let error = cluster.wait_for_failure(3).await.to_string();
     assert!(error.contains("recovery has discarded it"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "votes of the discarded epoch stop the recovered chain")]
+async fn known_issue_votes_of_a_discarded_epoch_do_not_stop_the_recovered_chain() {
+    let mut cluster = Cluster::start(4).await;
+    let change = ConfigurationChange::SetStake { index: ValidatorIndex(0), stake: Stake(2) };
+    commit_transaction(&cluster.create_client(), cluster.sign_update(change)).await;
+    let status = cluster.wait_for_status(3, |status| status.epoch == Epoch(1)).await;
+    cluster.wait_for_height(3, status.committed_height.add_blocks(100)).await;
+    cluster.stop_running_nodes();
+    (0..3).for_each(|index| cluster.delete_data_directory(index));
+    cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
+    // Both chains are in epoch 1. Validator 3 holds a vote of at least one of these two.
+    [3, 0, 1].into_iter().for_each(|index| cluster.start_node(index, None));
+    cluster.wait_for_failure(3).await;
+    cluster.stop_running_nodes();
+    let reports = cluster.export_reports(0..2).reports;
+    let keeps_logs = reports.iter().all(|(report, _)| report.reporter.has_log);
+    assert!(keeps_logs, "votes of the discarded epoch stop the recovered chain");
 }

@@ -37,6 +37,26 @@ fn a_read_only_check_creates_no_sync_marker() {
 }
 
 #[test]
+fn proofs_and_ancestries_are_written_concurrently() {
+    let fixture = Fixture::new();
+    let (root, record) = (
+        &fixture.config.directory,
+        CHAIN.commit_block(&CHAIN.context.genesis_header, Vec::new()).record,
+    );
+    let block = dalton_types::CertifiedHeader { header: record.header, proof: record.proof };
+    let (ancestry, configuration) = ([block.clone()], CHAIN.context.get_configuration());
+    let proof = dalton_types::ConfigurationProof { block, configuration };
+    let (mut storage, _) = Storage::open(&fixture.config, |_| {}).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            (0..100).for_each(|_| dalton_storage::write_ancestry(root, 0, &ancestry).unwrap())
+        });
+        (0..100).for_each(|_| storage.store_configuration_proof(&proof).unwrap());
+    });
+    assert_eq!(dalton_storage::read_ancestry(root, 0).unwrap(), ancestry);
+}
+
+#[test]
 fn an_interrupted_creation_is_repeated_and_then_requires_a_rejoin() {
     let fixture = Fixture::new();
     fs::rename(fixture.get_path("manifest"), fixture.get_path("creating")).unwrap();
@@ -69,7 +89,7 @@ fn open_refuses_another_validator_chain_or_version() {
     fixture.flip_byte("manifest", 8);
     assert!(matches!(
         fixture.get_open_error(),
-        StorageError::UnsupportedVersion { found: 252, .. }
+        StorageError::UnsupportedVersion { found: 251, .. }
     ));
 }
 
