@@ -357,3 +357,19 @@ fn few_control_frames_wait_for_a_retransmission_if_half_of_the_packets_are_lost(
     let latency_ms = get_percentile(&mesh.list_latencies_ms(Control, start), 70.0);
     assert!(latency_ms <= 160, "the 70th percentile is {latency_ms} ms");
 }
+
+#[test]
+fn a_peak_of_urgent_datagrams_does_not_wait_for_the_window_of_a_new_link() {
+    let mut mesh = Mesh::connect(2, 150);
+    let start = mesh.now;
+    // 30 MB/s, in bursts at the interval of the bid slots.
+    mesh.run_steps(500, |mesh, time_ms| {
+        if time_ms.is_multiple_of(10) {
+            (0..240).for_each(|_| mesh.send_frame(0, 1, UrgentDatagram, CHUNK_BYTES));
+        }
+    });
+    mesh.run_for(from_ms(1000));
+    let latencies_ms = mesh.list_latencies_ms(UrgentDatagram, start);
+    let (count, max_ms) = (latencies_ms.len(), get_percentile(&latencies_ms, 100.0));
+    assert!(count == 12_000 && max_ms <= 175, "count={count}, max_ms={max_ms}");
+}
