@@ -52,7 +52,35 @@ impl Model {
             index += 1;
             Some(self.execute_operation(id, body))
         };
-        iter_transactions(&block.batches).map(execute_transaction).collect()
+        let results = iter_transactions(&block.batches).map(execute_transaction).collect();
+        if block.rules_version >= RulesVersion::V5 {
+            self.record_dropped_bids(block);
+        }
+        results
+    }
+
+    fn record_dropped_bids(&mut self, block: &TestBlock) {
+        for batch in &block.batches {
+            for transaction in batch.transactions.as_deref().unwrap_or_default() {
+                let body = transaction.get_body();
+                if let Operation::Bid { auction_id, .. } = body.operation
+                    && body.expiry_ms > self.time_ms
+                    && !self.positions.contains_key(&transaction.get_id())
+                    && let Some(auction) = self.auctions.get_mut(&auction_id)
+                    && auction.closing.is_none()
+                {
+                    *auction.unconfirmed_validators.get_or_insert_default() |=
+                        batch.id.owner.into();
+                }
+            }
+        }
+        for auction in self.auctions.values_mut() {
+            if auction.unconfirmed_validators.is_some()
+                && auction.close_status == Some(CloseStatus::Complete)
+            {
+                auction.close_status = Some(CloseStatus::Partial);
+            }
+        }
     }
 
     fn execute_operation(
