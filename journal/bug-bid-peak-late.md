@@ -2,6 +2,9 @@
 
 An independent model tester found two cases on one host. Both were traced in the simulator, by changing one mechanism at a time.
 
+**Both are open.** The commit "Spread bid batches over their slot, and let a peak exceed a new window" has the two changes below, and the commit "Withdraw the changes to the pacing of bids" takes them out.
+With them the transport's tests, 236 `small::` scenarios and 14 `resized::` ones passed. But they change the timing of every run with large bid batches, the other variants had not run, and real processes had confirmed neither.
+
 ## The first peak on new connections
 
 Four validators are 150 ms apart on unlimited links, and get 80,000 bids in the last second, three copies each.
@@ -13,8 +16,8 @@ Four validators are 150 ms apart on unlimited links, and get 80,000 bids in the 
 | Four times | 1 | 0 | 0 |
 
 - **Cause.** The window starts at 12.5 MB/s and grows only with acknowledgements, which arrive after the peak.
-- **Fix.** A backlog of 250 KB of urgent datagrams gives them four times the default window for a second, unless the link has shrunk its window, has a long queue or loses packets. The default stays, because it also sets the size of every burst.
-- **Test.** `a_peak_of_urgent_datagrams_does_not_wait_for_the_window_of_a_new_link`.
+- **Change.** A backlog of 250 KB of urgent datagrams gives them four times the default window for a second, unless the link has shrunk its window, has a long queue or loses packets. The default stays, because it also sets the size of every burst.
+- **Test.** `known_issue_a_peak_of_urgent_datagrams_waits_for_the_window_of_a_new_link` does not panic with the change.
 - **Cost.** A link that is slower than such a peak loses more of it for a round trip.
 
 ## A short queue at the interface
@@ -34,8 +37,8 @@ Of that owner's 28 batches from 580 to 320 ms before the cutoff, none reached mo
 | The same over 15, 20 or 25 ms | | 1,479; 1,649; 1,636 |
 | Over 9 ms, and no limits on the repairs of bids | 0; 0 | 87 |
 
-- **Partial fix.** Spreading over 9 ms. `a_peak_of_bids_counts_behind_short_interface_queues` shows it.
+- **Change.** Spreading over 9 ms, with which seeds 1 to 4 lose none of 10,000 bids.
 - **Cost.** The end of a bid batch of over 4 KiB arrives up to 9 ms later. Transfers on that link are spread with it.
-- **Open.** `known_issue_repeated_bids_overflow_short_interface_queues`. Repetitions on top of new bids exceed the interface for 300 ms, and only a long queue absorbs that. The limits on repairs stay, because they bound what a Byzantine peer can request.
+- **Still late with it.** `known_issue_repeated_bids_overflow_short_interface_queues`. Repetitions on top of new bids exceed the interface for 300 ms, and only a long queue absorbs that. The limits on repairs stay, because they bound what a Byzantine peer can request.
   Without repetitions, a Byzantine leader could omit the bids. Untried: repetitions that yield once peers request repairs of bid chunks, and larger limits on those repairs within the owner's overdraft.
 - **Not confirmed on real processes.** On a saturated host the tester's case lost 28 to 52% of its bids with or without the change, against 3 to 5% on idle cores before it.

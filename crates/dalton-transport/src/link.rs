@@ -44,10 +44,6 @@ const SLOW_LINK_BURST_DURATION: Duration = Duration::from_millis(5);
 const MIN_BURST_BYTES: f64 = 2e3;
 /// Paced data is sent in bursts at this interval.
 const PACING_INTERVAL: Duration = Duration::from_millis(1);
-/// All links get a batch of bids at once, and their bursts together would overflow a short queue of
-/// the interface. So a larger backlog of `UrgentDatagram` is spread over almost one bid slot.
-const MAX_URGENT_BURST_BYTES: usize = 4096;
-const URGENT_SPREAD_DURATION: Duration = Duration::from_millis(9);
 
 /// What QUIC still has to send. It does not tell, so this is inferred from its packets.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -419,36 +415,13 @@ impl Link {
         session.sender.find_sendable_priority(&self.controller.lock())
     }
 
-    /// Returns the bytes per second that send all datagrams within [`URGENT_SPREAD_DURATION`] of the
-    /// oldest urgent one, or `None` if the urgent ones may leave as one burst.
-    fn find_spreading_rate(&self, now: Instant) -> Option<f64> {
-        let sender = &self.sessions.current.as_ref()?.sender;
-        let [urgent_bytes, other_bytes] =
-            [Priority::UrgentDatagram, Priority::Datagram].map(|it| sender.get_queued_bytes(it));
-        let remaining = URGENT_SPREAD_DURATION
-            .saturating_sub(sender.get_queue_delay(now, Priority::UrgentDatagram))
-            .max(PACING_INTERVAL);
-        (urgent_bytes > MAX_URGENT_BURST_BYTES)
-            .then(|| (urgent_bytes + other_bytes) as f64 / remaining.as_secs_f64())
-    }
-
     fn refill_pacer(&mut self, now: Instant) -> usize {
-        if let Some(session) = &self.sessions.current {
-            let queued_bytes = session.sender.get_queued_bytes(Priority::UrgentDatagram);
-            self.controller.lock().record_urgent_backlog(now, queued_bytes);
-        }
         let priority = self.find_sendable_priority().unwrap_or(match self.backlog {
             Backlog::Retransmissions => Priority::Bulk,
             _ => Priority::Datagram,
         });
         let min_rate = MIN_PACING_PACKETS_PER_S * f64::from(self.sessions.connection.current_mtu());
         let rate = self.controller.lock().get_pacing_rate(priority).max(min_rate);
-        if priority == Priority::UrgentDatagram
-            && let Some(rate) = self.find_spreading_rate(now).filter(|&it| it < rate)
-        {
-            let burst_bytes = MIN_BURST_BYTES.max(2.0 * rate * PACING_INTERVAL.as_secs_f64());
-            return self.pacer.refill_balance(now, rate, burst_bytes);
-        }
         let burst_bytes = (rate * SLOW_LINK_BURST_DURATION.as_secs_f64())
             .clamp(MIN_BURST_BYTES, FAST_LINK_BURST_BYTES)
             .max(3.0 * rate * PACING_INTERVAL.as_secs_f64());
