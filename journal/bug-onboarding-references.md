@@ -15,7 +15,7 @@ An independent model tester found both with ordinary tables.
 | A query for a reference | Rejected. A new private query in every client, for what the result can say |
 | Record a hash of the direction, account and amount, and give `reference_in_use` unless it matches | Chosen, under rules version 5 |
 
-`payment_already_applied` now proves that this account got this amount, and the guess is deleted. References of rules version 4 have no such record, so they give `reference_in_use`: a false failure is the safe side.
+`payment_already_applied` now proves that this account got this amount. References of rules version 4 have no such record, so they give `reference_in_use`: a false failure is the safe side.
 
 ## A rewritten reference
 
@@ -25,7 +25,16 @@ An account-level guard, such as "never the same amount twice", would not depend 
 So the table accepts a number only as plain digits that show no rounding, and no date. The ledger ignores a number's leading zeros, as it ignores letter case. Each rewriting is then refused or issues nothing.
 
 **What stays.** A date with a month's name in another language than English is not recognized, but the numeric date from which a spreadsheet makes one is refused at the first run.
-A zero-padded number that was issued under rules version 4 does not match its unpadded form.
+
+## What a second tester broke
+
+An independent model tester ran the first fix across a real upgrade, and found three faults.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| `00004711`, paid by 0.5.0, was paid again as `4711` | The old hash includes the zeros, and I had accepted that as too rare | A number is looked up among the old hashes with each count of zeros, at most 128 |
+| Against nodes of 0.5.0, an unpaid row of a new account counted as paid | I had deleted the guess from the account's age, but clients are upgraded before the nodes | It is back. It cannot cover an existing account, so that fault lasts until the switch |
+| A repeated old table stopped at its 64th row, and never paid an added one | Each old reference now fails, and 64 consecutive failures end a run | `reference_in_use` concerns one row, and ends no run |
 
 **Tests.** `a_used_reference_reports_an_applied_payment_only_for_the_same_account_and_amount`, `two_owners_onboard_a_spreadsheet_and_learn_of_a_reused_reference`, and those of `input::reference`.
 

@@ -127,6 +127,8 @@ struct Summary {
     named_count: usize,
     issued_cents: u128,
     used_reference_count: usize,
+    /// The failures whose cause can affect every later row too.
+    general_failure_count: usize,
     failures: Vec<(u64, TransactionId, String)>,
     status: Option<ExitStatus>,
     stop_cause: Option<String>,
@@ -134,18 +136,21 @@ struct Summary {
 
 impl Summary {
     fn add_result(&mut self, line: u64, transaction: &Transaction, result: SubmitResult) {
+        let mut concerns_only_row = false;
         let (status, cause) = match result {
             Ok(Outcome::Committed(certificate)) => {
                 let result = certificate.inclusion.entry.result;
                 if self.add_if_expected(&transaction.get_body().operation, result) {
                     return;
                 }
+                concerns_only_row = result == TransactionResult::ReferenceInUse;
                 (ExitStatus::TransactionFailed, json!(result).as_str().unwrap_or_default().into())
             }
             Ok(Outcome::Refused(refusal)) => (ExitStatus::NotCommitted, refusal.to_string()),
             Ok(Outcome::Expired) => (ExitStatus::NotCommitted, "expired".into()),
             Err(undetermined) => (ExitStatus::Undetermined, undetermined.cause.to_string()),
         };
+        self.general_failure_count += usize::from(!concerns_only_row);
         self.status = self.status.max(Some(status));
         self.failures.push((line, transaction.get_id(), cause));
     }
@@ -160,7 +165,12 @@ impl Summary {
             (&Operation::IssueMoney { amount_cents, .. }, Applied) => {
                 self.issued_cents += u128::from(amount_cents);
             }
-            (Operation::IssueMoney { .. }, PaymentAlreadyApplied) => self.used_reference_count += 1,
+            // Before an upgrade, rules version 4 gives this result for another payment's reference too.
+            (Operation::IssueMoney { recipient, .. }, PaymentAlreadyApplied)
+                if !self.is_new[recipient] =>
+            {
+                self.used_reference_count += 1;
+            }
             _ => return false,
         }
         true
@@ -261,10 +271,10 @@ impl Onboarding {
         let mut chunk_length = MIN_CHUNK_LENGTH;
         while !operations.is_empty() {
             let (chunk, rest) = operations.split_at(chunk_length.min(operations.len()));
-            let (started_at, failure_count) = (Instant::now(), self.summary.failures.len());
+            let (started_at, failure_count) = (Instant::now(), self.summary.general_failure_count);
             self.submit_chunk(chunk).await?;
             ensure!(
-                rest.is_empty() || self.summary.failures.len() - failure_count < chunk.len(),
+                rest.is_empty() || self.summary.general_failure_count - failure_count < chunk.len(),
                 "{} consecutive transactions failed",
                 chunk.len()
             );
@@ -298,5 +308,22 @@ impl Onboarding {
         }
         self.progress.inc(chunk.len() as u64);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_used_reference_has_not_paid_an_account_that_this_run_registered() {
+        let (recipient, reference) = (PublicKey::ZERO, "R1".to_owned());
+        let issue = Operation::IssueMoney { recipient, amount_cents: 1, reference };
+        for is_new in [false, true] {
+            let mut summary =
+                Summary { is_new: [(recipient, is_new)].into(), ..Summary::default() };
+            let is_paid = summary.add_if_expected(&issue, TransactionResult::PaymentAlreadyApplied);
+            assert_eq!(is_paid, !is_new);
+        }
     }
 }

@@ -41,6 +41,12 @@ fn a_killed_onboarding_is_completed_by_repeating_it() {
     assert_eq!(get_counts(&workspace.run_json(0, command)), [0, ROW_COUNT, 0, ROW_COUNT]);
     assert_eq!(get_issued_cents(), ROW_COUNT);
 
+    // References that are in use stop no later row.
+    let table = workspace.read_file("a.csv").replace(",0.01,", ",0.02,");
+    workspace.write_file("b.csv", format!("{table}{},0.05,new\n", generate_address()));
+    let report = workspace.run_json(3, "account onboard b.csv --key exchange.key");
+    assert_eq!((&report["failure_count"], &report["issued_cents"]), (&ROW_COUNT.into(), &5.into()));
+
     let report = workspace.run_json(3, "account onboard a.csv --key alice.key");
     assert_eq!(report["failures"][0]["message"], "missing_role");
     assert_eq!(report["stop_cause"], "64 consecutive transactions failed");
