@@ -257,3 +257,13 @@ fn known_issue_repeated_bids_overflow_short_interface_queues() {
     let late_count = simulate_seeds(&scenario, 1..2)[0].missed_accepted_bid_count;
     assert!(late_count == 0, "{late_count} accepted bids are late");
 }
+
+#[test]
+#[should_panic(expected = "commits paused")]
+fn known_issue_silent_sources_pause_commits_with_short_blocks() {
+    let text = std::fs::read_to_string("tests/scenarios/chaos-silent-sources.toml").unwrap();
+    let reports = simulate_seeds(&Scenario::parse_with_short_blocks(&text).unwrap(), 3..4);
+    assert_only_allowed_failures(&reports, &["max_commit_gap_ms"]);
+    let gaps_ms = check_commit_gaps(&reports, 7500.0, 7500.0);
+    assert!(gaps_ms[0] <= 6000.0, "commits paused for {gaps_ms:?} ms");
+}
