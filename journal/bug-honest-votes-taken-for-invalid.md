@@ -9,11 +9,12 @@ An inquiry applied that budget to each vote, took the honest voters for absent, 
 
 **Tests.** `equivocated-ids-in-honest-votes.toml`, and `the_limit_of_unknown_ids_admits_every_honest_vote_and_a_quorum_at_it_fits_a_proposal` for 16, 64 and 128 equal stakes.
 
-**Cost.** Under that attack a proposal can be larger, up to the frame's limit.
+**Cost.** Under that attack a proposal can be larger, up to the frame's limit. In seeds 1 to 20 of `chaos-silent-sources` with 50 ms blocks, the longest gap averages 4,342 ms, against 4,019 in 0.5.0,
+and two seeds exceed 6,000 ms instead of one. That is not traced; the leader may now fetch the batches of votes that it used to refuse.
 
 **Open.** With very uneven stakes among about 64 validators or more, a minimal quorum has so many votes that an honest one can exceed the limit. That is a calculation; no run has shown it.
 
 **Left out.** An earlier attempt also changed the leader's deadline and the inquiry's timeout. With those, `chaos-seed-310000533.toml` missed its limit.
 
 **Marked variants.** `chaos-silent-sources` with 50 ms blocks and `chaos-successive-fetch-timeouts` with 64 validators then met their limits, and are now marked as intermittent, with the same bounds.
-Of seeds 1 to 7 of the former, seed 3 pauses for 7,135 ms before and after, which `known_issue_silent_sources_pause_commits_with_short_blocks` shows. No other seed of the latter was run.
+Seed 3 of the former pauses for 7,135 ms before and after, which `known_issue_silent_sources_pause_commits_with_short_blocks` shows. No other seed of the latter was run.
