@@ -158,7 +158,8 @@ impl Client {
         self.fetch_outcome(id, Some(bidder)).await
     }
 
-    /// Returns every block of a finished auction, oldest first, with its bids and withdrawals.
+    /// Returns every block of a finished auction, oldest first, with only that auction's events,
+    /// bids and withdrawals.
     pub async fn get_auction_history(
         &self,
         id: AuctionId,
@@ -208,6 +209,8 @@ impl Client {
                     revocations.extend(block.iter_revocations(id).rev());
                     auction = auction.or_else(|| block.find_finished_auction(id).copied());
                     next_height = block.find_previous_height(id);
+                    // Nodes select by reader, but an audit file of these blocks goes to others.
+                    block.retain_events(|event| event.get_auction_id() == Some(id));
                     add_block(&mut state, block)?;
                 }
                 if next_height.is_none() {

@@ -57,7 +57,8 @@ fn check_commands(fixture: &Fixture) {
     workspace.assert_error(7, &format!("auction show {other_id} --bidder alice.key"), "no bid");
     // Both auctions settle in one block.
     let has_secret = |name| fixture.has_secret(&std::fs::read(workspace.get_path(name)).unwrap());
-    assert!(has_secret("other-auditor.bin") && !has_secret("other-rival.bin"));
+    assert!(has_secret("auditor.bin"));
+    assert!(!has_secret("other-auditor.bin") && !has_secret("other-rival.bin"));
 }
 
 fn check_http_tokens(fixture: &Fixture) {
