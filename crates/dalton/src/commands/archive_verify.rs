@@ -88,6 +88,12 @@ impl Arguments {
             "cannot verify heights {from_height} to {last_height}: the archive ends at height {end}"
         );
         let mut checkpoint = self.load_checkpoint(&archive)?;
+        if checkpoint.intact_height > end {
+            return Err(ExitStatus::InvalidCertificate.create_error(format!(
+                "the store is truncated at height {end}, but --checkpoint records height {} as verified",
+                checkpoint.intact_height
+            )));
+        }
         let first_height = checkpoint.intact_height.add_blocks(1);
         let ledger = match self.execute {
             true => Some(self.load_ledger(&archive, &genesis, context, first_height).await?),

@@ -62,6 +62,18 @@ fn verification_resumes_and_executes_from_genesis_or_a_snapshot() {
 }
 
 #[test]
+fn store_that_ends_below_its_checkpoint_is_invalid() {
+    let workspace = create_archives();
+    let command = format!("{VERIFY} --checkpoint progress.json");
+    workspace.run_json(0, &command);
+    // The checkpoint of a store that had one more block.
+    let checkpoint = workspace.read_file("progress.json");
+    let checkpoint = checkpoint.replace("\"intact_height\": 159", "\"intact_height\": 160");
+    workspace.write_file("progress.json", checkpoint);
+    workspace.assert_error(6, &command, "truncated at height 159");
+}
+
+#[test]
 fn damage_is_reported_until_it_is_repaired() {
     let workspace = create_archives();
     let index_name = get_index_name(GENESIS_TIME_MS.0 / WINDOW_MS + 3);
