@@ -29,9 +29,12 @@ QUERY_KINDS = {
     9: "history",
     10: "archives",
     11: "block_at",
+    13: "statement",
     15: "transaction",
     16: "history",
+    18: "balance",
 }
+STREAM_KINDS = {b"\2": "stream", b"\6": "account_stream"}
 HISTORY_KINDS = ("transaction", "block", "content", "history", "block_at", "stream")
 HEADER_TAG, INCLUDED_TAG, REFUSED_TAG, REPLY_TAG, ACCEPTED_TAG = b"\0", b"\1", b"\2", b"\3", b"\5"
 # Encodings of `Reply` and of `Refusal`.
@@ -67,7 +70,7 @@ class Request:
     def kind(self) -> str:
         if self.tag == b"\1":
             return QUERY_KINDS[self.content[0]]
-        return "stream" if self.tag == b"\2" else "submit"
+        return STREAM_KINDS.get(self.tag, "submit")
 
     def iterate_responses(self) -> Iterator[bytes]:
         index = 0xFFFF if self.upstream.validator is None else self.upstream.validator
@@ -88,7 +91,7 @@ class Request:
     def forward(self) -> Iterable[bytes]:
         """Waits for all responses, unless the request is for a stream."""
         responses = self.iterate_responses()
-        return responses if self.kind == "stream" else list(responses)
+        return responses if self.tag in STREAM_KINDS else list(responses)
 
     def fetch_reply(self) -> bytes:
         (response,) = self.forward()

@@ -22,7 +22,7 @@ use crate::connection::{Connection, ConnectionError, read_until_silence};
 use crate::entry_merger::EntryMerger;
 use crate::lookup::UNEXPECTED_REPLY;
 use crate::protocol::{
-    QueryError, Reply, Request, Response, STREAM_HEARTBEAT_INTERVAL, StatementCursor,
+    Denial, QueryError, Reply, Request, Response, STREAM_HEARTBEAT_INTERVAL, StatementCursor,
     StatementEntry, StatementPage,
 };
 use crate::stream::{MAX_RETRY_DELAY, RETRY_DELAY, StreamError};
@@ -193,6 +193,8 @@ impl Follower {
                     (StreamError::Query(QueryError::NotRetained), _) => {
                         not_retained |= link.validator.into()
                     }
+                    // The next request has a new token.
+                    (StreamError::Query(QueryError::Denied(Denial::TokenExpired)), _) => {}
                     (StreamError::Query(QueryError::Denied(denial)), _) => {
                         denied |= link.validator.into();
                         if validators.has_witness_stake(denied) {

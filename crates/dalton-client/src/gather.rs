@@ -12,7 +12,7 @@ use crate::LookupError;
 use crate::archives::ArchiveAnswer;
 use crate::link::{Link, lock_mutex};
 use crate::protocol::submitter::Health;
-use crate::protocol::{ARCHIVE_INDEX, Query, QueryError, Reply};
+use crate::protocol::{ARCHIVE_INDEX, Denial, Query, QueryError, Reply};
 use crate::validators::Validators;
 use crate::verifier::VerifyError;
 
@@ -189,6 +189,8 @@ impl Validators {
                             QueryError::HeightNotReached { .. } => {
                                 not_reached |= ValidatorMask::from(index)
                             }
+                            // The next attempt has a new token.
+                            QueryError::Denied(Denial::TokenExpired) => {}
                             QueryError::Denied(denial) => {
                                 denied |= ValidatorMask::from(index);
                                 if self.has_witness_stake(denied) {
