@@ -121,10 +121,8 @@ impl Output {
         let is_json = self.is_json && !report.json.is_null();
         let text = if is_json { format!("{:#}", report.json) } else { report.text };
         // The status stays that of the result, so that a script does not repeat a payment.
-        if let Err(error) = write_line(io::stdout(), &text)
-            && error.kind() != io::ErrorKind::BrokenPipe
-        {
-            self.print_notice(&format!("error: cannot write to standard output: {error}"));
+        if let Err(error) = self.print_rows(&text) {
+            self.print_notice(&format!("error: {error}"));
         }
         ExitCode::from(report.status as u8)
     }

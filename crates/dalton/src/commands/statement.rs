@@ -115,7 +115,9 @@ impl Arguments {
             output.print_notice(&format!("note: the history ends at {end}, before --until"));
         }
         text += &format.format_end(&statement, entry_count, until == Some(statement.until_ms));
-        Ok(Report::new(text, Value::Null))
+        // Unlike a report, rows that cannot be written fail the command.
+        output.print_rows(&text)?;
+        Ok(Report::new("", Value::Null))
     }
 }
 
