@@ -224,16 +224,21 @@ def test_known_issue_event_count_reveals_a_default(cluster: Cluster, client: Cli
     def fetch_anonymous_count(borrower: PrivateKey, is_default: bool) -> int | None:
         """Returns the `event_count` of the block in which the borrower's only loan matures."""
         bid = Bid(amount_cents=50_000_000, rate_ppm=1_000_000)
-        auction_id = settle_auction(client, borrower, [cluster.alice], bid, duration_ms=3_000)
-        height = client.wait_for_result(auction_id).certificate.block.header.height
-        with closing(client.stream_blocks(height)) as blocks:
-            block, payment = next(
-                (block, event)
-                for block in blocks
-                for event in block.events
-                if isinstance(event.value, LoanPayment)
-                and event.value.loan.id.auction_id == auction_id
-            )
+        # Interest accrues from the settlement, which a loaded host can delay until the maturity.
+        for duration_ms in 3_000, 10_000, 60_000:
+            auction_id = settle_auction(client, borrower, [cluster.alice], bid, duration_ms)
+            height = client.wait_for_result(auction_id).certificate.block.header.height
+            with closing(client.stream_blocks(height)) as blocks:
+                block, payment = next(
+                    (block, event)
+                    for block in blocks
+                    for event in block.events
+                    if isinstance(event.value, LoanPayment)
+                    and event.value.loan.id.auction_id == auction_id
+                )
+            assert isinstance(payment.value, LoanPayment)
+            if payment.value.loan.maturity_ms - payment.value.loan.start_ms >= 1_500:
+                break
         assert any(isinstance(it.value, LoanDefaulted) for it in block.events) == is_default
         replies: list[bytes] = []
 
