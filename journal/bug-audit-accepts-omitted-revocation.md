@@ -7,7 +7,10 @@
 **Fix.** Under rules version 5 a revocation enters `events_hash`, so the verifier detects the omission and the client starts its second pass. A count in `auction_activity` would have changed an encoding.
 For blocks of rules version 4 the verifier checks `bid_count`, and the client always merges the selections of more than `f` stake.
 
-**Tests.** `audit_rejects_an_omitted_revocation` and `a_validator_cannot_withhold_a_revocation`.
+The first version hashed the revocation's content. A second independent model tester then read `events_hash` without a key before and after a key rotation, and found the bidder and its bid ids by guessing.
+The hash now only marks the position, and the event's own proof covers the content.
+
+**Tests.** `audit_rejects_an_omitted_revocation`, `public_events_hash_does_not_depend_on_whose_bids_are_revoked` and `a_validator_cannot_withhold_a_revocation`.
 
 **Cost.** An export makes one more lookup per block of rules version 4 whose events the reader sees only in part. A verifier of release 0.5.0 rejects an auction with a new revocation.
 

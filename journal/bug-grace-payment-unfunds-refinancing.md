@@ -9,16 +9,22 @@
 | Pay interest first | Any cash beyond the interest still reduces the principal |
 | Count the principal of the maturity as funds | The award needs cash that the lender no longer has |
 | Lock the loans from the original cutoff | A round would wait for a later event, which was [built and removed](cancelling-and-postponing.md#why-it-was-removed) |
-| Collect only the interest until the new cutoff | Chosen. Without the outage the awards would also replace the principal first |
+| Collect only the interest until the new cutoff | Built, and undone. Without the outage the awards would also replace the principal first |
 
-**Fix** (rules version 5). A round *suspends* the principal of a loan whose refinancing an extension or a halt has moved past it. The borrower gets a grace period whatever its balance, and its cash stays reserved.
-The round records its suspensions in the snapshot, so one that began under rules version 4 pays what it loaded.
+**The attempt** (bc04e693). A round *suspended* the principal of a loan whose refinancing an extension or a halt had moved past it. The borrower got a grace period whatever its balance, and its cash stayed reserved.
+A first version stalled an auction in seed 15 of the mixed operations, because a round repeated itself whenever an account in arrears had cash left. The second passed the tester's script.
 
-My first version stalled an auction in seed 15 of the mixed operations: a round repeated itself whenever an account in arrears had cash left, which a suspension makes normal. It now repeats only after a shortfall.
+**Why it was undone.** A second independent model tester broke it three ways on real processes.
 
-**Tests.** `outage_or_halt_does_not_unfund_linked_refinancings`, which pins the failure under rules version 4, `principal_that_a_held_auction_does_not_replace_is_collected_at_its_cutoff` and `grace_period_of_rules_version_4_continues_with_suspended_principal`.
+| Case | Result | In 0.5.0 |
+| --- | --- | --- |
+| The borrower has the cash, and a lender does not bid in the refinancing | That lender is paid only at the new cutoff. Its bid in another auction fails, and an unrelated borrower defaults | Both loans are repaid |
+| The interest ends in exactly half a cent | It is rounded up, and the remaining -0.5 to -1. The lender loses a cent, and a linked roll-over defaults | One rounding |
+| The middle lender bids cash beyond its principal | Its reserved cash unfunds the bid, and its borrower still defaults | It defaults too |
 
-**Cost.** A lender that does not roll over is paid its principal at the new cutoff, even if the borrower had the cash at the maturity. The borrower's other loans are collected first.
+A default of a third party that chose no roll-over is worse than the bug.
 
-**Open.** A postponement suspends nothing, or a borrower with cash could delay its lenders and prefer others at will. The ledger does not record whether the operator postponed.
-So postponing both auctions still defaults the desk: `known_issue_postponement_unfunds_linked_refinancings`.
+**Next.** Suspend only the principal of lenders that have a bid in the refinancing, which the ledger knows although the bid is sealed, and keep the accrued interest exact.
+A postponement must suspend nothing, or a borrower with cash could delay its lenders at will.
+
+**Expected to fail.** `known_issue_outage_unfunds_linked_refinancings` and `known_issue_postponement_unfunds_linked_refinancings`.

@@ -14,7 +14,7 @@ use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
     BidSigners, Collection, DeferredBooks, DeferredKeys, Extension, Grace, Halt, KeySource, Market,
-    ReceiptAmounts, References, Suspensions, Timeline,
+    ReceiptAmounts, References, Timeline,
 };
 use crate::money::{Money, Payments};
 use crate::penalties::{AccusationHistory, DriftStarts};
@@ -167,7 +167,6 @@ pub(crate) struct Version6Sections {
     removed_keys: RemovedKeys,
     payments: Payments,
     deferred_keys: DeferredKeys,
-    suspensions: Suspensions,
 }
 
 impl Version6Sections {
@@ -176,7 +175,6 @@ impl Version6Sections {
             removed_keys: head.registry.removed_keys.clone(),
             payments: head.money.payments.clone(),
             deferred_keys: head.market.deferred_keys.clone(),
-            suspensions: head.market.collection.suspensions.clone(),
         }
     }
 
@@ -185,7 +183,6 @@ impl Version6Sections {
         head.registry.removed_keys = self.removed_keys;
         head.money.payments = self.payments;
         head.market.deferred_keys = self.deferred_keys;
-        head.market.collection.suspensions = self.suspensions;
     }
 }
 

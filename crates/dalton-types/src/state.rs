@@ -111,16 +111,17 @@ impl AuctionSummary {
             {
                 replayed.record_event(entry, block_time_ms);
             }
-            replayed.record_revocation(revocation, *rules_version);
+            replayed.record_revocation(*rules_version);
         }
         events.for_each(|(entry, block_time_ms)| replayed.record_event(entry, block_time_ms));
         replayed == *self
     }
 
-    /// Appends a revocation to the running hash, except under rules version 4.
-    pub fn record_revocation(&mut self, revocation: &BidRevocation, rules_version: RulesVersion) {
+    /// Marks a revocation in the running hash, except under rules version 4. The hash is public and a
+    /// revocation can be guessed, so only its event has its content.
+    pub fn record_revocation(&mut self, rules_version: RulesVersion) {
         if rules_version >= RulesVersion::V5 {
-            self.events_hash = Digest::hash_value(&(self.events_hash, revocation));
+            self.events_hash = Digest::hash_value(&self.events_hash);
         }
     }
 

@@ -338,17 +338,6 @@ class AuctionModel:
             for item in self.queue
         )
 
-    def find_extended_refinancing(self, loan_id: LoanId, time_ms: int) -> int | None:
-        """Return the first cutoff that an outage or halt has moved past `time_ms`."""
-        cutoffs_ms = (
-            offer.end.time_ms
-            for offer in self.collection.grace.list_offers(time_ms)
-            if offer.auction_id
-            and not offer.end.is_postponement
-            and self.auctions[offer.auction_id].terms.refinances == loan_id.auction_id
-        )
-        return min(cutoffs_ms, default=None)
-
     def list_refinanced_debts(self, auction: Auction, lender: bytes) -> list[Debt]:
         return [
             debt.accrue_interest(auction.terms.cutoff_ms)
@@ -493,7 +482,7 @@ class AuctionModel:
                 book.placed_keys -= set(keys)
                 bid_ids = tuple(bid_id for _, bid_id in keys)
                 revocations.append(Revocation(auction.id, bidder, book.event_count, bid_ids))
-                book.events_hash = hash_sha256(book.events_hash + revocations[-1].encode_fields())
+                book.events_hash = hash_sha256(book.events_hash)
         return revocations
 
     def check_control(self, sender: bytes, auction_id: bytes) -> Result:

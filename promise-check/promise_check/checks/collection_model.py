@@ -31,7 +31,6 @@ class ClosedAuctions(Protocol):
     def is_party(self, account: bytes, last_ms: int) -> bool: ...
     def may_pay_before(self, account: bytes, time_ms: int) -> bool: ...
     def is_locked(self, loan_id: LoanId, time_ms: int) -> bool: ...
-    def find_extended_refinancing(self, loan_id: LoanId, time_ms: int) -> int | None: ...
     def list_cutoffs(self) -> list[int]: ...
     def list_undecided_times(self) -> list[int]: ...
     def resize_hold(self, bidder: bytes) -> int: ...
@@ -79,9 +78,6 @@ class CollectionModel:
 
     def get_spendable_cents(self, account: bytes, time_ms: int) -> int:
         return max(0, self.balances[account] - self.get_reserved_cents(account, time_ms))
-
-    def has_default(self, account: bytes) -> bool:
-        return account not in self.grace.periods and bool(self.loans.list_arrears(account))
 
     def may_borrow_until(self, account: bytes, last_ms: int) -> bool:
         return self.auctions.debt_times_ms.get(account, math.inf) <= last_ms
@@ -237,22 +233,6 @@ class Round:
         self.locked_borrowers: set[bytes] = set()
         self.debts: dict[LoanId, Debt] = {}
         self.allocated_cents: Counter[tuple[int, int]] = Counter()
-        # By borrower and loan, the principal that a moved auction can still replace.
-        self.suspended_cents: dict[bytes, Counter[LoanId]] = defaultdict(Counter)
-
-    def suspend_principal(self, debt: Debt) -> int:
-        loan, model, cents = debt.loan, self.model, debt.get_replaceable_cents()
-        cutoff_ms = self.auctions.find_extended_refinancing(loan.id, self.time_ms)
-        if (
-            not (cents and cutoff_ms)
-            or model.has_default(loan.borrower)
-            or self.auctions.is_locked(loan.id, self.time_ms)
-        ):
-            return 0
-        self.loans.counts["suspensions"] += 1
-        model.receipts[loan.borrower][cutoff_ms] += 0
-        self.suspended_cents[loan.borrower][loan.id] = cents
-        return cents
 
     def load_debts(self, debts: list[Debt]) -> Iterator[int]:
         for loan_id in sorted(debt.loan.id for debt in debts):
@@ -265,7 +245,7 @@ class Round:
             elif debt.loan.status != LoanStatus.REPAID:
                 borrower, lender = debt.loan.borrower, debt.loan.lender
                 self.network.claims[self.indexes[borrower]][self.indexes[lender]] += (
-                    debt.get_due_cents() - self.suspend_principal(debt)
+                    debt.get_due_cents()
                 )
                 self.accounts |= {borrower, lender}
                 self.debts[loan_id] = debt
@@ -286,9 +266,7 @@ class Round:
     def take_cash(self, account: bytes) -> Iterator[int]:
         model, network, index = self.model, self.network, self.indexes[account]
         owed_cents, time_ms = network.claims[index].total(), self.time_ms
-        suspended_cents = self.suspended_cents[account].total()
-        has_debts = owed_cents + suspended_cents > 0
-        step_count = 1 + (self.auctions.resize_hold(account) if has_debts else 0)
+        step_count = 1 + (self.auctions.resize_hold(account) if owed_cents else 0)
         cash_cents = min(owed_cents, self.get_cash_cents(account))
         hold_cents = min(
             owed_cents - cash_cents,
@@ -297,7 +275,7 @@ class Round:
         )
         cash_cents += hold_cents
         is_short = cash_cents < owed_cents
-        if has_debts and (
+        if owed_cents and (
             model.may_owe_before(account, time_ms) or model.may_borrow_until(account, time_ms)
         ):
             network.indebted.add(index)
@@ -308,17 +286,17 @@ class Round:
             ):
                 network.waiting.add(index)
                 cash_cents = 0 if index in network.indebted else cash_cents
-        if has_debts and account in self.locked_borrowers:
+        if owed_cents and account in self.locked_borrowers:
             network.waiting.add(index)
             network.indebted.add(index)
             cash_cents = 0
-        if has_debts and not (index in network.waiting and index in network.indebted):
+        if owed_cents and not (index in network.waiting and index in network.indebted):
             step_count += self.auctions.count_correction_steps(time_ms)
         self.auctions.release_hold(account, min(hold_cents, cash_cents))
         self.balances[account] -= cash_cents
         self.auctions.correct_funds(account, -cash_cents, time_ms)
         model.held_cents += cash_cents
-        model.uncovered_cents[account] = owed_cents + suspended_cents - cash_cents
+        model.uncovered_cents[account] = owed_cents - cash_cents
         network.cash[index] = cash_cents
         yield step_count
         for borrower in model.list_defaulters(account) if may_wait else ():
@@ -332,9 +310,9 @@ class Round:
 
         def visit_account(account: bytes, last_index: int) -> Iterator[int]:
             index = self.indexes[account]
-            unpaid_cents = network.losses[index].total() + self.suspended_cents[account].total()
-            is_short = unpaid_cents and index not in network.postponed
-            if account in visited or not is_short or self.model.has_default(account):
+            is_short = network.losses[index].total() and index not in network.postponed
+            has_default = account not in grace.periods and self.loans.list_arrears(account)
+            if account in visited or not is_short or has_default:
                 return
             if not grace.has_period_after(account, self.time_ms):
                 if (end_ms := grace.start_period(account, self.time_ms)) is None:
@@ -355,9 +333,7 @@ class Round:
         yield 1
 
     def pay_debt(self, debt: Debt) -> int:
-        loan, network = debt.loan, self.network
-        suspended_cents = self.suspended_cents[loan.borrower][loan.id]
-        due_cents = debt.get_due_cents() - suspended_cents
+        loan, due_cents, network = debt.loan, debt.get_due_cents(), self.network
         borrower, lender = key = self.indexes[loan.borrower], self.indexes[loan.lender]
         self.loans.round_ids.remove(loan.id)
         if borrower in network.postponed:
@@ -375,9 +351,9 @@ class Round:
         debt = replace(debt, is_in_arrears=True)
         if is_maturing:
             self.loans.debts[loan.id] = debt
-        if paid_cents or not debt.get_due_cents():
+        if paid_cents or not due_cents:
             self.loans.counts["collections" if is_maturing else "collections of arrears"] += 1
-            events.append(self.loans.pay_loan(debt, paid_cents, is_interest=suspended_cents > 0))
+            events.append(self.loans.pay_loan(debt, paid_cents))
             debt = self.loans.debts[loan.id]
         has_grace = self.model.grace.has_period_after(loan.borrower, self.time_ms)
         if debt.loan.status == LoanStatus.ACTIVE and not has_grace:
@@ -414,7 +390,7 @@ class Round:
             cents = max(0, (previous_cents or 0) + payout_cents - self.network.cash[index])
             if cents or previous_cents is not None:
                 receipts[time_ms] = cents
-        elif self.network.losses[index].total() and (cents := self.get_cash_cents(account)):
+        elif cents := self.get_cash_cents(account):
             receipts[time_ms], model.needs_retry = cents, True
         return step_count
 

@@ -40,7 +40,7 @@ class DebtNetwork:
         for lender in sorted(claims):
             due_cents += claims[lender]
             lost_cents += losses[lender]
-            target_cents = shortfall_cents * due_cents // max(1, claims.total())
+            target_cents = shortfall_cents * due_cents // claims.total()
             added_cents = min(target_cents - lost_cents, shortfall_cents - losses.total())
             if added_cents > 0:
                 losses[lender] += added_cents

@@ -102,9 +102,7 @@ class LoanModel:
     def owes_arrears(self, borrower: bytes, time_ms: int) -> bool:
         return any(not debt.has_reached_zero(time_ms) for debt in self.list_arrears(borrower))
 
-    def pay_loan(
-        self, debt: Debt, paid_cents: int, may_be_final: bool = True, is_interest: bool = False
-    ) -> LoanPayment:
+    def pay_loan(self, debt: Debt, paid_cents: int, may_be_final: bool = True) -> LoanPayment:
         loan, paid_interest_cents = debt.loan, 0
         if may_be_final and paid_cents == debt.get_due_cents():
             interest_cents = round_cents(debt.interest)
@@ -114,7 +112,7 @@ class LoanModel:
             self.unpaid_ids.remove(loan.id)
             self.counts["with nonzero interest"] += interest_cents != 0
         else:
-            excess_cents = paid_cents if is_interest else max(0, paid_cents - loan.principal_cents)
+            excess_cents = max(0, paid_cents - loan.principal_cents)
             paid_interest_cents = debt.paid_interest_cents + excess_cents
             loan = replace(
                 loan,

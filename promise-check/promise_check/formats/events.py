@@ -53,11 +53,6 @@ class Revocation:
     event_count: int
     bid_ids: tuple[int, ...]
 
-    def encode_fields(self) -> bytes:
-        counts = encode_integer(self.event_count, 8) + encode_integer(len(self.bid_ids), 4)
-        ids = b"".join(encode_integer(bid_id, 4) for bid_id in self.bid_ids)
-        return self.auction_id + self.bidder + counts + ids
-
 
 Event = AuctionChange | Settlement | LoanPayment | LoanDefault | Revocation
 

@@ -54,7 +54,7 @@ use self::closing::ClosedAuction;
 pub use self::closing::MIN_OPENING_TIMEOUT_BLOCKS;
 use self::collection::Version1Loans;
 pub use self::collection::{COLLECTION_STEPS_PER_BLOCK, MAX_GRACE_MS, MAX_SUMMED_DEBTS};
-pub(crate) use self::collection::{Collection, Grace, Suspensions};
+pub(crate) use self::collection::{Collection, Grace};
 use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
 pub use self::deferred_books::CLOSED_BIDDERS_PER_BLOCK;

@@ -13,11 +13,9 @@ use super::credit::ListId;
 use super::loans::{AccruedLoan, Payment};
 use super::{Market, MarketExecution, Party};
 
-impl AccruedLoan {
-    /// A negative rate can leave less owed than the principal.
-    pub(super) fn get_replaceable_cents(&self) -> u64 {
-        self.record.principal_cents.min(self.get_due_cents())
-    }
+/// A negative rate can leave less owed than the principal.
+fn get_replaceable_cents(loan: &AccruedLoan) -> u64 {
+    loan.record.principal_cents.min(loan.get_due_cents())
 }
 
 impl Market {
@@ -59,12 +57,12 @@ impl Market {
         let list_loans =
             move |id| self.loans.iter_bidder_loans(id, lender, terms.clearing.cutoff_ms);
         (terms.refinances.into_iter().flat_map(list_loans)).filter(|loan| {
-            loan.record.status == LoanStatus::Active && loan.get_replaceable_cents() > 0
+            loan.record.status == LoanStatus::Active && get_replaceable_cents(loan) > 0
         })
     }
 
     pub(super) fn sum_replaceable_cents(&self, terms: &AuctionTerms, lender: u32) -> u64 {
-        self.iter_replaceable_loans(terms, lender).map(|loan| loan.get_replaceable_cents()).sum()
+        self.iter_replaceable_loans(terms, lender).map(|loan| get_replaceable_cents(&loan)).sum()
     }
 
     /// Returns whether `lender` is in arrears during a grace period that it can have caused.
@@ -107,7 +105,7 @@ impl MarketExecution<'_> {
     ) -> (u64, usize) {
         let (mut cash_cents, mut payment_count) = (awarded_cents, 0);
         for previous in Vec::from_iter(self.market.iter_replaceable_loans(terms, lender)) {
-            let cents @ 1.. = cash_cents.min(previous.get_replaceable_cents()) else { break };
+            let cents @ 1.. = cash_cents.min(get_replaceable_cents(&previous)) else { break };
             let mut loan = previous;
             let had_period = self.market.grace.has_period(loan.terms.auctioneer.index);
             // The new loan takes over the credit that this one uses.

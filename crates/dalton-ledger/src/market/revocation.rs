@@ -108,7 +108,7 @@ impl MarketExecution<'_> {
             let rules_version = self.rules_version;
             let summary = &mut self.edit_auction(id).summary;
             summary.bid_count -= revoked.count_bids();
-            summary.record_revocation(&revocation, rules_version);
+            summary.record_revocation(rules_version);
             self.events.push(LedgerEvent::BidsRevoked { revocation });
         }
     }

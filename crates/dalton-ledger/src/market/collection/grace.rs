@@ -94,11 +94,6 @@ impl Grace {
             || self.lender_offers.get_max().is_some_and(|(end, _)| end.time_ms > time_ms)
     }
 
-    /// Returns the cost of one scan of the offers.
-    pub(super) fn count_offer_steps(&self) -> usize {
-        (self.offers.len() + self.lender_offers.len()) / OFFERS_PER_STEP
-    }
-
     pub fn record_postponement(&mut self, id: AuctionId, previous_ms: Timestamp) {
         self.replaced_cutoffs.entry(id).or_insert(previous_ms);
     }
@@ -188,26 +183,6 @@ impl Market {
         self.grace.offers.insert((id, end), offer);
     }
 
-    /// Returns the first cutoff that an outage or a halt has moved past `time_ms`, of the auctions that
-    /// refinance `earlier_id`.
-    pub(super) fn find_extended_refinancing(
-        &self,
-        earlier_id: AuctionId,
-        time_ms: Timestamp,
-    ) -> Option<Timestamp> {
-        let offers = self.grace.offers.iter().filter(|((id, end), offer)| {
-            !end.is_postponement
-                && (offer.first_ms..=offer.last_ms).contains(&time_ms)
-                && self.get_auction(id).is_some_and(|it| it.terms.refinances == Some(earlier_id))
-        });
-        offers.map(|((_, end), _)| end.time_ms).min()
-    }
-
-    /// Returns whether the account's arrears are defaulted loans.
-    pub(super) fn has_default(&self, account: u32) -> bool {
-        self.collection.debts.is_in_arrears(account) && !self.grace.has_period(account)
-    }
-
     /// Removes the offers that no round can use after a block at `time_ms`.
     pub(in crate::market) fn remove_expired_offers(&mut self, time_ms: Timestamp) {
         let cutoff_ms =
@@ -262,20 +237,17 @@ impl Market {
             *next_account = account + 1;
             self.grant_period(network, account, time_ms);
         }
-        Some(1 + self.grace.count_offer_steps())
+        Some(1 + (self.grace.offers.len() + self.grace.lender_offers.len()) / OFFERS_PER_STEP)
     }
 
     /// Schedules the visits to a short account's lenders, if it has or gets a period.
     fn grant_period(&mut self, network: &Network, account: u32, time_ms: Timestamp) {
-        let node = &network.nodes[&account];
-        let is_suspended = self.collection.suspensions.arrears_cents.contains_key(&account);
-        if (node.shortfall_cents == 0 && !is_suspended)
-            || node.is_postponed
-            || self.has_default(account)
-        {
+        let (grace, node) = (&mut self.grace, &network.nodes[&account]);
+        let has_default =
+            self.collection.debts.is_in_arrears(account) && !grace.has_period(account);
+        if node.shortfall_cents == 0 || node.is_postponed || has_default {
             return;
         }
-        let grace = &mut self.grace;
         if !grace.has_period_after(account, time_ms) {
             let Some(period) = grace.find_offered_period(account, time_ms) else { return };
             grace.periods.insert(account, period);

@@ -21,7 +21,6 @@ mod grace;
 mod linear_system;
 mod network;
 mod round;
-mod suspension;
 mod version_1;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,7 +31,6 @@ pub(super) use self::debts::FIRST_LOAN_ID;
 pub(crate) use self::grace::Grace;
 pub use self::grace::MAX_GRACE_MS;
 use self::round::Round;
-pub(crate) use self::suspension::Suspensions;
 pub(super) use self::version_1::Version1Loans;
 use super::loans::AccruedLoan;
 use super::{LOANS_PER_BLOCK, Market, MarketExecution};
@@ -62,9 +60,6 @@ pub(crate) struct Collection {
     /// Whether the next pass repeats the postponed maturities, because something that they may
     /// wait for has finished.
     pub(super) needs_retry: bool,
-    /// In [`crate::sections::Version6Sections`].
-    #[borsh(skip)]
-    pub suspensions: Suspensions,
 }
 
 impl Collection {
@@ -185,7 +180,7 @@ impl Market {
 
     #[cold]
     fn sum_overdue_cents(&self, account: u32, time_ms: Timestamp) -> u64 {
-        let Collection { debts, round, suspensions, .. } = &self.collection;
+        let Collection { debts, round, .. } = &self.collection;
         // A round that has taken the account's funds knows its arrears.
         let round = round.as_ref().filter(|round| round.get_effective_time() <= time_ms);
         let node = round.and_then(|round| round.find_funded_node(account));
@@ -199,7 +194,6 @@ impl Market {
             return u64::MAX;
         }
         if let Some(node) = node {
-            total_cents += suspensions.arrears_cents.get(&account).unwrap_or(&0);
             let covered_cents = node.maturing_cents + u128::from(node.cash_cents);
             total_cents = (total_cents + node.owed_cents).saturating_sub(covered_cents);
         }

@@ -120,11 +120,11 @@ impl Network {
         }
     }
 
-    /// Replaces [`Self::fund_account`] for an account that pays nothing, whatever it receives.
+    /// Replaces [`Self::fund_account`] for an account that owes something and pays nothing, whatever
+    /// it receives.
     pub fn postpone_account(&mut self, account: u32) {
         self.fund_account(account, 0, true);
         self.nodes[&account].is_postponed = true;
-        self.unchecked_accounts.insert(account, ());
     }
 
     /// Takes one step. Returns `false` if the payments are final.
@@ -156,8 +156,7 @@ impl Network {
         let uncovered_cents = node.owed_cents - u128::from(node.cash_cents);
         let missing_cents = uncovered_cents.saturating_sub(node.receipt_cents);
         let starts_postponement = match node.is_postponed {
-            // An account whose debts are all suspended is checked once, so that its lenders can wait.
-            true => node.shortfall_cents < node.owed_cents || node.owed_cents == 0,
+            true => node.shortfall_cents < node.owed_cents,
             false => {
                 (missing_cents > 0 && node.can_wait) || node.waits_without_shortfall(rules_version)
             }

@@ -7,12 +7,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{LoanId, LoanStatus, RulesVersion, Timestamp};
 
-use super::Collection;
 use super::debts::Debts;
 use super::network::{Network, Node};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
-use crate::market::loans::{AccruedLoan, Payment};
+use crate::market::loans::AccruedLoan;
 use crate::market::{Market, MarketExecution};
 
 /// A loan that is paid or defaults counts as this many steps, which bounds a block's events.
@@ -115,31 +114,21 @@ impl Round {
         }
     }
 
-    /// Returns the number of steps.
-    fn load_loan(
-        &mut self,
-        execution: &mut MarketExecution<'_>,
-        id: LoanId,
-        is_maturing: bool,
-    ) -> usize {
+    fn load_loan(&mut self, execution: &MarketExecution<'_>, id: LoanId, is_maturing: bool) {
         let loan = self.read_loan(&execution.market, id);
         // A later round has begun its grace period.
         if loan.record.status == LoanStatus::Active && loan.terms.maturity_ms > self.start_ms {
-            return 1;
+            return;
         }
         let (lender, borrower) = loan.get_parties();
         self.add_account(lender.index);
         self.add_account(borrower.index);
-        let (suspended_cents, step_count) =
-            execution.suspend_principal(&loan, is_maturing, self.get_effective_time());
-        let due_cents = loan.get_due_cents() - suspended_cents;
-        self.network.add_debt(borrower.index, lender.index, due_cents, is_maturing);
+        self.network.add_debt(borrower.index, lender.index, loan.get_due_cents(), is_maturing);
         self.loan_ids.insert(id, ());
         // The postponement outlasts the lock, because a replacement outdates the loaded amount.
         if execution.are_loans_locked(id.auction_id, self.get_effective_time()) {
             self.network.nodes[&borrower.index].is_postponed = true;
         }
-        1 + step_count
     }
 }
 
@@ -203,8 +192,8 @@ impl MarketExecution<'_> {
             Phase::LoadLoans { after } => {
                 match round.maturity_ms.and_then(|time_ms| debts.find_active_id(time_ms, after)) {
                     Some(id) => {
-                        round.phase = Phase::LoadLoans { after: Some(id) };
-                        return round.load_loan(self, id, true);
+                        round.load_loan(self, id, true);
+                        Phase::LoadLoans { after: Some(id) }
                     }
                     None => Phase::LoadAccounts { arrears: None },
                 }
@@ -261,13 +250,12 @@ impl MarketExecution<'_> {
         after: Option<LoanId>,
         balances: &mut Balances<'_>,
     ) -> usize {
-        let next_id = self.market.collection.debts.iter_defaulted_ids(account, after).next();
-        if let Some(id) = next_id {
+        if let Some(id) = self.market.collection.debts.iter_defaulted_ids(account, after).next() {
+            if !self.has_reached_zero(id, round.start_ms) {
+                round.load_loan(self, id, false);
+            }
             round.phase = Phase::LoadAccounts { arrears: Some((account, id)) };
-            return match self.has_reached_zero(id, round.start_ms) {
-                true => 1,
-                false => round.load_loan(self, id, false),
-            };
+            return 1;
         }
         round.phase = Phase::LoadAccounts { arrears: None };
         round.unfunded_accounts.remove(&account);
@@ -312,8 +300,7 @@ impl MarketExecution<'_> {
         owed_cents: u128,
         balances: &mut Balances<'_>,
     ) -> usize {
-        let is_suspended = self.market.collection.suspensions.arrears_cents.contains_key(&account);
-        if owed_cents == 0 && !is_suspended {
+        if owed_cents == 0 {
             // Its release removes its receipt.
             round.network.fund_account(account, 0, false);
             return 1;
@@ -363,28 +350,17 @@ impl MarketExecution<'_> {
 
     fn pay_loan(&mut self, round: &mut Round, id: LoanId) -> usize {
         let mut loan = round.read_loan(&self.market, id);
-        let (lender, borrower) = loan.get_parties();
-        let is_suspended = self.market.collection.suspensions.loan_ids.remove(&id).is_some();
-        let suspended_cents = if is_suspended { loan.get_replaceable_cents() } else { 0 };
-        let due_cents = loan.get_due_cents() - suspended_cents;
+        let ((lender, borrower), due_cents) = (loan.get_parties(), loan.get_due_cents());
         let paid_cents = round.network.allocate_payment(borrower.index, lender.index, due_cents);
-        let Some(paid_cents) = paid_cents else { return 1 };
-        let payment = match is_suspended {
-            true => Payment { principal_cents: 0, paid_cents, is_final: false },
-            false => loan.split_payment(paid_cents),
-        };
+        let Some(payment) = paid_cents.map(|cents| loan.split_payment(cents)) else { return 1 };
         let has_payment = payment.paid_cents > 0 || payment.is_final;
         let is_default = loan.record.status == LoanStatus::Active
             && !payment.is_final
             && !self.market.grace.has_period_after(borrower.index, round.get_effective_time());
-        let Collection { debts, suspensions, .. } = &mut self.market.collection;
+        let debts = &mut self.market.collection.debts;
         let is_maturing = debts.is_awaiting_maturity(&loan);
         if is_maturing {
             debts.remove_active_loan(&loan);
-        }
-        if is_maturing && is_suspended {
-            debts.add_payable(borrower.index, loan.terms.maturity_ms, -i128::from(suspended_cents));
-            suspensions.arrears_cents[&borrower.index] += u128::from(suspended_cents);
         }
         if !payment.is_final {
             debts.record_arrears(&loan, payment.paid_cents - payment.principal_cents);
@@ -447,9 +423,6 @@ impl MarketExecution<'_> {
         balances: &mut Balances<'_>,
     ) {
         let previous_cents = self.market.timeline.receipts.remove_receipt(account, time_ms);
-        self.market.collection.suspensions.arrears_cents.remove(&account);
-        // Without a shortfall, a repetition of the round would collect none of the remaining arrears.
-        let may_repeat = node.shortfall_cents > 0 || self.rules_version < RulesVersion::V5;
         if self.may_owe_version_1_loan(account, time_ms) {
             let cents = node.get_payout_cents().saturating_sub(node.cash_cents);
             self.market.timeline.receipts.exclude_from_version_1(account, cents, time_ms);
@@ -466,8 +439,7 @@ impl MarketExecution<'_> {
             if cents > 0 || previous_cents.is_some() {
                 market.timeline.receipts.add_receipt(account, cents, time_ms);
             }
-        } else if may_repeat && let cents @ 1.. = market.get_cash_cents(account, time_ms, balances)
-        {
+        } else if let cents @ 1.. = market.get_cash_cents(account, time_ms, balances) {
             // The defaulter received this after the round took its cash.
             market.timeline.receipts.add_receipt(account, cents, time_ms);
             market.collection.schedule_round(time_ms);

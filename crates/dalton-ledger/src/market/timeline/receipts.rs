@@ -13,7 +13,7 @@ pub(crate) type ReceiptAmounts = PersistentMap<(u32, Timestamp), u64>;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipts {
-    /// A value of 0 only schedules the round. Only the end of a grace period or suspension is after the block's time.
+    /// A value of 0 only schedules the round. Only the end of a grace period is after the block's time.
     amounts_cents: ReceiptAmounts,
     /// The keys of `amounts_cents`, by time.
     accounts: PersistentMap<Timestamp, PersistentMap<u32, ()>>,

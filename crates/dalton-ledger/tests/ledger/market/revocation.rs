@@ -234,3 +234,18 @@ fn known_issue_audit_accepts_an_omitted_version_4_revocation_of_a_replaced_bid()
     let error = audit_without_revocation(RulesVersion::V4, true);
     assert!(error.is_some(), "the incomplete book verifies");
 }
+
+#[test]
+fn public_events_hash_does_not_depend_on_whose_bids_are_revoked() {
+    let [first, second] = [1, 2].map(|bidder| {
+        let mut harness = Harness::new();
+        let id = harness.create_auction(harness.create_terms());
+        (1..=2).for_each(|bidder| harness.queue_bid(id, bidder, 0, 5000, 100));
+        harness.commit_after(1);
+        let previous_hash = harness.get_auction(id).summary.events_hash;
+        assert_eq!(harness.commit_operation(0, freeze_account(bidder)), Applied);
+        [previous_hash, harness.get_auction(id).summary.events_hash]
+    });
+    assert_ne!(first[0], first[1]);
+    assert_eq!(first, second);
+}
