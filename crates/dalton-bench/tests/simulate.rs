@@ -65,6 +65,26 @@ fn known_issue_a_byzantine_leader_slows_the_recovery_of_a_bare_quorum_in_some_se
     assert_no_seed_fails("tests/scenarios/chaos-seed-9200231.toml", &["recovery"]);
 }
 
+#[test]
+#[should_panic(expected = "fails max_commit_gap_ms")]
+fn known_issue_two_one_way_cuts_at_an_honest_leader_pause_commits() {
+    assert_no_seed_fails(
+        "tests/known_issues/leader-with-one-way-cuts.toml",
+        &["max_commit_gap_ms"],
+    );
+}
+
+#[test]
+#[should_panic(expected = "fails recovery")]
+fn known_issue_random_faults_delay_a_recovery_in_some_seeds() {
+    let scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
+    for seed in [410_000_034, 410_000_054, 410_000_164] {
+        let reports = simulate_seeds(&scenario, seed..seed + 1);
+        assert_only_allowed_failures(&reports, &["recovery"]);
+        assert!(list_failed_checks(&reports[0]).is_empty(), "seed {seed} fails recovery");
+    }
+}
+
 /// Panics at the first of 48 seeds that fails `allowed_checks[0]`. At a failure rate of 10%, all of
 /// them pass with a probability under 1%.
 fn assert_no_seed_fails(path: &str, allowed_checks: &[&str]) {
