@@ -299,7 +299,7 @@ async fn a_validator_cannot_withhold_a_revocation() {
     let phase = AuctionPhase::Voided { height: Height(3), time_ms: START_TIME_MS, reason };
     let mut auction = create_auction(phase, 3);
     auction.summary.events_hash = Digest(AUCTION_ID.0);
-    auction.summary.record_revocation(&revocation, RulesVersion::CURRENT);
+    auction.summary.record_revocation(RulesVersion::CURRENT);
     commit_activity(&cluster, Some(1), 0, Some(LedgerEvent::BidsRevoked { revocation }));
     commit_activity(&cluster, Some(2), 0, Some(LedgerEvent::AuctionFinished { auction }));
     let blocks = cluster.create_client().get_auction_history(AUCTION_ID).await.unwrap();
