@@ -35,5 +35,6 @@ A validator approves its own lock without deriving it again. Otherwise one whose
 
 **Open.**
 
+- The model has no block that ends the epoch, and so missed [a fork](bug-committed-recovery-is-abandoned.md).
 - Approvals of 0.5.0 were commit votes, so a split that it left stays, by the first row above.
 - A key from an older backup, on an empty or older disk, has forgotten its lock. As with [any rolled-back disk](rolled-back-disks.md) nothing local can show that, so it counts toward `f`. The newer of the two copies of the record now prevails.

@@ -227,11 +227,8 @@ async fn write_blocks(
     let mut tail_delay = TAIL_DELAY;
     loop {
         let Ok(block) = timeout(tail_delay, receiver.recv()).await else {
-            let next_height = writer.get_next_height();
-            match writer.store_tail().await {
-                Ok(()) => tail_delay = TAIL_CHECK_INTERVAL,
-                Err(error) if writer.get_next_height() != next_height => return Err(error),
-                Err(error) => tracing::warn!(%error, "cannot store the open window; retrying"),
+            if try_store_tail(writer).await? {
+                tail_delay = TAIL_CHECK_INTERVAL;
             }
             continue;
         };
@@ -243,12 +240,29 @@ async fn write_blocks(
             remove_discarded_data(context, &mut tail, &block.record).await?;
         }
         writer.append_block(block).await?;
+        // Its proof is stored at once, and a chain recovery needs the block of every proof.
+        if header.next_configuration_hash != header.configuration_hash {
+            try_store_tail(writer).await?;
+        }
         if context.archive.get_end() != end {
             context.record_result("write blocks", Ok::<_, Infallible>(()));
         }
         let mut state = context.state.lock();
         state.followed_transaction_count += u64::from(header.transaction_count);
         state.followed_header = header;
+    }
+}
+
+/// Returns whether the tail is stored. Fails only if `writer` has dropped its open window.
+async fn try_store_tail(writer: &mut ArchiveWriter) -> Result<bool, ArchiveError> {
+    let next_height = writer.get_next_height();
+    match writer.store_tail().await {
+        Ok(()) => Ok(true),
+        Err(error) if writer.get_next_height() != next_height => Err(error),
+        Err(error) => {
+            tracing::warn!(%error, "cannot store the open window; retrying");
+            Ok(false)
+        }
     }
 }
 

@@ -15,6 +15,8 @@ pub struct RestoredRange {
     /// 0 if the store has no intact snapshot, so that the validator executes every block.
     pub snapshot_height: Height,
     pub last_height: Height,
+    /// The heights above `last_height` of which the store has only the configuration proof.
+    pub unstored_update_heights: Vec<Height>,
     /// The damaged or unreadable objects after the store's last window. They can hold later blocks.
     pub errors: Vec<ArchiveError>,
 }
@@ -22,17 +24,30 @@ pub struct RestoredRange {
 /// Fills a missing or empty data directory with the newest intact snapshot in `store` and the
 /// blocks after it, all verified. The validator then votes only after a rejoin. It blocks on disk
 /// I/O. An interrupted call leaves a directory that a validator can start from, by state sync.
+///
+/// `discards_unstored_updates` omits the configuration proofs above the last stored block, so that a
+/// chain recovery can discard their blocks.
 pub async fn restore_validator(
     config: &NodeConfig,
     store: Store,
+    discards_unstored_updates: bool,
 ) -> Result<RestoredRange, NodeError> {
     check_data_directory_user(&config.data_directory)?;
     let archive = Archive::open(store, files::load_genesis(&config.genesis_file)?.1.into()).await?;
-    let credentials =
-        Credentials::load_for_command(config, archive.get_configurations().get_proofs())?;
-    let storage_config = credentials.create_storage_config(config);
+    let configurations = archive.get_configurations();
+    let all_proofs = configurations.get_proofs();
+    let load_credentials = |proofs| Credentials::load_for_command(config, proofs);
+    // The proofs can require a later release, whose tail this one cannot read.
+    let credentials = (!discards_unstored_updates).then(|| load_credentials(&all_proofs[..]));
+    let credentials = credentials.transpose()?;
     let mut tail = archive.read_tail().await?;
     let (last_height, mut errors) = (tail.get_last_header().height, tail.take_errors());
+    let (stored, unstored) =
+        all_proofs.split_at(all_proofs.partition_point(|it| it.block.header.height <= last_height));
+    let unstored_update_heights = unstored.iter().map(|it| it.block.header.height).collect();
+    let proofs = if discards_unstored_updates { stored } else { &all_proofs[..] };
+    let credentials = credentials.map_or_else(|| load_credentials(proofs), Ok)?;
+    let storage_config = credentials.create_storage_config(config);
     if last_height == Height(0) {
         return Err(errors.pop().map_or(NodeError::EmptyArchive, NodeError::from));
     }
@@ -54,7 +69,7 @@ pub async fn restore_validator(
     Storage::create_for_rejoin(&storage_config)?;
     // A failed write also fails the sync.
     let (mut storage, _) = Storage::open(&storage_config, |event| tracing::error!(?event))?;
-    for proof in archive.get_configurations().get_proofs().iter() {
+    for proof in proofs {
         storage.store_configuration_proof(proof)?;
     }
     if first_height <= end_height {
@@ -71,7 +86,7 @@ pub async fn restore_validator(
         let snapshots = storage.get_snapshot_store();
         snapshots.write_snapshot(height, |writer| writer.write_all(&snapshot.bytes))?;
     }
-    Ok(RestoredRange { snapshot_height, last_height, errors })
+    Ok(RestoredRange { snapshot_height, last_height, unstored_update_heights, errors })
 }
 
 /// Returns the newest snapshot that matches its certifying header, which can be in `tail`.

@@ -9,7 +9,10 @@ use std::time::{Duration, Instant};
 
 use dalton_network::{Network, NetworkEvent};
 use dalton_sync::{SyncMessage, SyncRequest};
-use dalton_types::{Application, BlockRecord, ConfigurationProof, ValidatorIndex, Vote, decode};
+use dalton_types::{
+    Application, BlockHeader, BlockRecord, ConfigurationChain, ConfigurationProof, Height,
+    ValidatorIndex, Vote, decode,
+};
 use dalton_validator::PeerMessage;
 
 use super::install::{Installation, PendingRecovery};
@@ -63,13 +66,22 @@ struct VoteExchange {
     peers_without_blocks: BTreeSet<ValidatorIndex>,
     /// The peers whose current answer holds a block.
     peers_with_record: BTreeSet<ValidatorIndex>,
+    /// The height of a peer's certified change of configuration that this recovery discards.
+    discarded_height: Option<Height>,
 }
 
 impl VoteExchange {
     fn new(mut installation: Installation, pending: PendingRecovery) -> Self {
         installation.certify_blocks(&pending.commit_votes);
         let (votes, peers_without_blocks, peers_with_record) = Default::default();
-        Self { installation, pending, votes, peers_without_blocks, peers_with_record }
+        Self {
+            installation,
+            pending,
+            votes,
+            peers_without_blocks,
+            peers_with_record,
+            discarded_height: None,
+        }
     }
 
     fn run_exchange(&mut self, config: &NodeConfig, peer_socket: Option<&UdpSocket>) -> Result<()> {
@@ -87,6 +99,7 @@ impl VoteExchange {
                 let senders = Vec::from_iter(self.votes.keys().map(|index| index.0));
                 tracing::warn!(
                     ?senders,
+                    discarded_height = self.discarded_height.map(|height| height.0),
                     "waiting until a quorum has installed the same recovery and round, and has started"
                 );
                 warn_at = Instant::now() + WARNING_INTERVAL;
@@ -163,28 +176,59 @@ impl VoteExchange {
         }
     }
 
-    fn append_proofs(&self, proofs: &[ConfigurationProof]) {
-        if let Err(error) = self.installation.local.membership.configurations.append_proofs(proofs)
-        {
+    /// Only another recovery replaces this one, which may have committed elsewhere. An ordinary proof
+    /// that conflicts with it is of a block that it discards.
+    fn append_proofs(&mut self, proofs: &[ConfigurationProof]) {
+        let configurations = &self.installation.local.membership.configurations;
+        let mut chain = ConfigurationChain::clone(&configurations.get_chain());
+        let mut result = chain.append_proofs(proofs);
+        match self.list_conflicting_proofs(&chain) {
+            conflicting @ [first, ..] if !conflicting.iter().any(|it| it.is_recovery()) => {
+                self.discarded_height = Some(first.block.header.height);
+            }
+            _ => result = result.and(configurations.append_proofs(chain.get_proofs())),
+        }
+        if let Err(error) = result {
             tracing::debug!(%error, "ignoring a peer's configuration proof");
         }
+    }
+
+    /// Returns the proposal's headers above the ledger that change the configuration.
+    fn list_changes(&self) -> Vec<&BlockHeader> {
+        let (headers, height) =
+            (self.pending.proposal.headers.iter(), self.installation.local.ledger.get_height());
+        let changes = headers.filter(|it| it.next_configuration_hash != it.configuration_hash);
+        changes.filter(|it| it.height > height).collect()
+    }
+
+    /// Returns the proofs of `chain` above the ledger's configuration.
+    fn list_new_proofs<'a>(&self, chain: &'a ConfigurationChain) -> &'a [ConfigurationProof] {
+        let number = self.installation.local.ledger.get_context().configuration_number;
+        chain.get_proofs().get(number as usize..).unwrap_or_default()
+    }
+
+    /// Returns the proofs of `chain` from the first one that differs from the proposal.
+    fn list_conflicting_proofs<'a>(
+        &self,
+        chain: &'a ConfigurationChain,
+    ) -> &'a [ConfigurationProof] {
+        let proofs = self.list_new_proofs(chain);
+        let mut pairs = self.list_changes().into_iter().zip(proofs);
+        pairs
+            .position(|(own, proof)| *own != proof.block.header)
+            .map_or(&[], |index| &proofs[index..])
     }
 
     /// Returns whether another recovery is committed, or this one is and its proofs are out of reach:
     /// the peers have pruned its blocks, or it has retired this key.
     fn is_obsolete(&self) -> bool {
-        let (local, headers) = (&self.installation.local, &self.pending.proposal.headers);
+        let local = &self.installation.local;
         let chain = local.membership.configurations.get_chain();
-        let number = local.ledger.get_context().configuration_number as usize;
-        let changes =
-            headers.iter().filter(|it| it.next_configuration_hash != it.configuration_hash);
-        let changes = Vec::from_iter(changes.filter(|it| it.height > local.ledger.get_height()));
-        let proofs = chain.get_proofs().get(number..).unwrap_or_default();
         let validators = &chain.get_latest().validators;
         let peers = validators.iter_indexes().filter(|it| self.peers_without_blocks.contains(it));
         let is_out_of_reach = validators.sum_stake(peers) >= validators.get_witness_stake()
             || validators.find_index(&local.identity.signer.get_public_key()).is_none();
-        changes.iter().zip(proofs).any(|(&own, proof)| *own != proof.block.header)
-            || (proofs.len() >= changes.len() && is_out_of_reach)
+        !self.list_conflicting_proofs(&chain).is_empty()
+            || (self.list_new_proofs(&chain).len() >= self.list_changes().len() && is_out_of_reach)
     }
 }

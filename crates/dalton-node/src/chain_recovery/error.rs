@@ -42,7 +42,8 @@ pub enum RecoveryError {
         "block {height} is certified, but the available blocks do not lead to it from height \
          {stored}, and a recovery never discards a certified block. If this validator is behind, \
          start it until it has the others' height, or run `dalton archive restore`; otherwise add \
-         the report or archive that holds the blocks"
+         the report or archive that holds the blocks. If only an archive's configuration proof remains \
+         of that block, see `dalton archive restore --discard-unstored-updates`"
     )]
     MissingCertifiedBlock { height: Height, stored: Height },
     #[error(
@@ -69,6 +70,11 @@ pub enum RecoveryError {
          have all approve the last proposal that had a quorum with a later --round, and install that"
     )]
     OutdatedRound { round: u32, current: u32 },
+    #[error(
+        "this key has signed on a chain with {expected} committed recoveries, but this data directory \
+         has {found}; start the validator until it has the others' height"
+    )]
+    MissingRecovery { expected: usize, found: usize },
     #[error("--round {round} is more than {step} after this key's last round, {last_round}", step = super::records::MAX_ROUND_STEP)]
     DistantRound { round: u32, last_round: u32 },
     #[error(

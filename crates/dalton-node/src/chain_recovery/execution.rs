@@ -9,7 +9,7 @@ use dalton_ledger::Ledger;
 use dalton_types::{
     Application, BlockBody, BlockHeader, BlockInput, BlockRecord, BlockVotes, ChainContext,
     ChainRecovery, CommitProof, CommittedBlock, Derivation, MAX_APPROVED_ANCESTOR_COUNT, Phase,
-    QuorumCertificate, decode_and_check_batches, restrict_batches,
+    QuorumCertificate, RulesVersion, decode_and_check_batches, restrict_batches,
 };
 
 use super::files::create_target;
@@ -99,16 +99,21 @@ impl LocalValidator {
         Ok(blocks)
     }
 
+    /// Uses the parent's rules version if that is later than `rules_version`.
     pub fn execute_recovery(
         &self,
         blocks: &PreparedBlocks,
         parent_id: BlockId,
         recovery: ChainRecovery,
+        rules_version: RulesVersion,
     ) -> Option<PreparedBlock> {
+        let parent = blocks.get(&parent_id).map(|parent| &parent.block.record);
+        let rules_version = (parent.or(self.recovered.recent_blocks.last()))
+            .map_or(rules_version, |parent| rules_version.max(parent.time_votes.rules_version));
         self.execute_child(
             blocks,
             parent_id,
-            &Arc::new(recovery.into()),
+            &Arc::new(BlockVotes { rules_version, ..recovery.into() }),
             &RecoveryEvidence::default(),
         )
     }

@@ -12,8 +12,8 @@ use dalton_client::files::{self, AnyCertificate};
 use dalton_types::{
     Batch, BatchId, BlockHeader, BlockRecord, BlockVotes, CertifiedHeader, ChainContext,
     ChainRecovery, CommittedBlock, ConfigurationProof, Digest, Domain, Epoch, Height, Proposal,
-    QuorumCertificate, RecoveryReporter, RoundNumber, Signable, Signature, View, Vote, VoteTarget,
-    decode, encode,
+    QuorumCertificate, RecoveryReporter, RoundNumber, RulesVersion, Signable, Signature, View,
+    Vote, VoteTarget, decode, encode,
 };
 
 use super::execution::MAX_CHAIN_LENGTH;
@@ -197,14 +197,20 @@ impl RecoveryFile for RecoveryProposal {
 }
 
 impl RecoveryProposal {
-    /// Returns the header of the recovery block, whose hash covers the other headers and `recovery`.
-    pub(super) fn check_headers(&self) -> Result<&BlockHeader> {
-        let votes_hash = BlockVotes::from(self.recovery.clone()).get_hash();
+    /// Returns the header of the recovery block, whose hash covers the other headers and `recovery`,
+    /// and its rules version, which is that of the release that has proposed it.
+    pub(super) fn check_headers(&self) -> Result<(BlockHeader, RulesVersion)> {
         let is_chain = self.headers.len() <= MAX_CHAIN_LENGTH + 1
             && self.headers.is_sorted_by(|parent, child| child.parent_hash == parent.get_hash());
         let last =
-            self.headers.last().filter(|last| is_chain && last.time_votes_hash == votes_hash);
-        last.ok_or(RecoveryError::MalformedProposal)
+            self.headers.last().filter(|_| is_chain).ok_or(RecoveryError::MalformedProposal)?;
+        let rules_version = (u8::from(RulesVersion::V4)..=RulesVersion::CURRENT.into())
+            .filter_map(|number| decode(&[number]).ok())
+            .find(|&rules_version| {
+                let votes = BlockVotes { rules_version, ..self.recovery.clone().into() };
+                votes.get_hash() == last.time_votes_hash
+            });
+        Ok((last.clone(), rules_version.ok_or(RecoveryError::MalformedProposal)?))
     }
 }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    BlockHeader, ChainContext, CommittedBlock, Phase, Proposal, PublicKey, QuorumCertificate, View,
-    Vote, VoteTarget, VotingState,
+    BlockHeader, BlockVotes, ChainContext, CommittedBlock, Phase, Proposal, PublicKey,
+    QuorumCertificate, View, Vote, VoteTarget, VotingState,
 };
 
 use super::execution::{PreparedBlock, get_block_id, get_parent_id};
@@ -130,14 +130,18 @@ pub(super) struct Installation {
 
 impl Installation {
     pub fn execute_proposal(config: &NodeConfig, proposal: &RecoveryProposal) -> Result<Self> {
-        let last = proposal.check_headers()?.clone();
+        let (last, rules_version) = proposal.check_headers()?;
         let mut evidence = RecoveryEvidence::default();
         evidence.merge_evidence(proposal.evidence.clone());
         let mut local = LocalValidator::open(config)?;
         let replayed_blocks = local.replay_evidence(&evidence)?;
         let mut prepared = local.execute_proposals(&evidence)?;
-        let block =
-            local.execute_recovery(&prepared, get_parent_id(&last), proposal.recovery.clone());
+        let block = local.execute_recovery(
+            &prepared,
+            get_parent_id(&last),
+            proposal.recovery.clone(),
+            rules_version,
+        );
         prepared.extend(block.map(|block| (get_block_id(block.get_header()), block)));
         let (stored, chain) =
             (local.ledger.get_height(), local.membership.configurations.get_chain());
@@ -157,7 +161,7 @@ impl Installation {
                 blocks.push(prepared.remove(&get_block_id(header)).ok_or(error)?);
             }
         }
-        let time_votes = Arc::new(proposal.recovery.clone().into());
+        let time_votes = Arc::new(BlockVotes { rules_version, ..proposal.recovery.clone().into() });
         let boundary = Proposal { height: last.height, parent_hash: last.parent_hash, time_votes };
         Ok(Self { local, replayed_blocks, blocks, last, boundary })
     }

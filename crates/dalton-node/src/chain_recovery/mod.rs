@@ -9,7 +9,8 @@
 //! | Start | A quorum's commit votes of one round commit the recovery. The validator votes at once only if the recovery block holds its directory's nonce |
 //!
 //! If a recovery commits, the honest validators of a quorum have locked it, so no other gets a quorum's
-//! approvals in a later round. Until then, all honest validators can approve the latest lock.
+//! approvals in a later round. Rounds and locks last until a recovery commits, also across epochs.
+//! Until then, all honest validators can approve the latest lock.
 //!
 //! `dalton-bft/tests/recovery_model` checks these rules.
 
@@ -25,7 +26,7 @@ mod signers;
 
 use std::path::Path;
 
-use dalton_types::{Phase, PublicKey};
+use dalton_types::{Phase, PublicKey, RulesVersion};
 
 pub(crate) use self::completion::complete_recovery;
 pub use self::error::RecoveryError;
@@ -51,7 +52,8 @@ pub fn propose_recovery(
 ) -> Result<(RecoveryProposal, RecoveryPlan)> {
     let mut local = LocalValidator::open(config)?;
     evidence.merge_evidence(local.read_committed_evidence()?);
-    let plan = local.plan_recovery(&evidence, None)?;
+    local.replay_evidence(&evidence)?;
+    let plan = local.plan_recovery(&evidence, None, RulesVersion::CURRENT)?;
     let first_height = plan.headers[0].height;
     evidence.certificates.retain(|block| block.proof.votes.target.height >= first_height);
     let (headers, recovery) = (plan.headers.clone(), plan.recovery.clone());
@@ -73,14 +75,20 @@ impl CheckedRecovery {
         proposal: RecoveryProposal,
         mut evidence: RecoveryEvidence,
     ) -> Result<Self> {
-        let proposed = proposal.check_headers()?.clone();
+        let (proposed, rules_version) = proposal.check_headers()?;
         let mut local = LocalValidator::open(config)?;
         let own_report = local.create_report(&local.load_record()?)?;
         evidence.merge_evidence(proposal.evidence);
         evidence.merge_evidence(local.read_evidence()?);
+        local.replay_evidence(&evidence)?;
         let plan = match find_locked_hash(config, &local)? == Some(proposed.get_hash()) {
-            true => local.plan_locked_recovery(&evidence, &proposed, proposal.recovery)?,
-            false => local.plan_recovery(&evidence, Some(&own_report))?,
+            true => local.plan_locked_recovery(
+                &evidence,
+                &proposed,
+                proposal.recovery,
+                rules_version,
+            )?,
+            false => local.plan_recovery(&evidence, Some(&own_report), rules_version)?,
         };
         if *plan.get_recovery_header() != proposed {
             let derived = plan.get_recovery_header().height;

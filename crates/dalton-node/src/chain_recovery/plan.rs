@@ -7,7 +7,8 @@ use dalton_bft::recovery::SurvivingBlocks;
 use dalton_sealing::list_revealed_shares;
 use dalton_types::{
     Application, AuctionId, AuctionPhase, BlockHeader, BlockRecord, CertifiedHeader, ChainContext,
-    ChainRecovery, Phase, SealingKey, SealingState, SharedKey, ValidatorIndex, VoidReason,
+    ChainRecovery, Phase, RulesVersion, SealingKey, SealingState, SharedKey, ValidatorIndex,
+    VoidReason,
 };
 
 use super::execution::{PreparedBlock, get_block_id, get_parent_id};
@@ -45,13 +46,14 @@ impl RecoveryPlan {
 type Reports<'a> = BTreeMap<ValidatorIndex, &'a Report>;
 
 impl LocalValidator {
+    /// The caller must have replayed `evidence`.
     /// The votes of `own_report` count, but it does not become one of the recovery's reporters.
     pub fn plan_recovery(
-        &mut self,
+        &self,
         evidence: &RecoveryEvidence,
         own_report: Option<&Report>,
+        rules_version: RulesVersion,
     ) -> Result<RecoveryPlan> {
-        self.replay_evidence(evidence)?;
         let blocks = self.execute_proposals(evidence)?;
         let all_reports = evidence.reports.iter().map(|(report, _)| report).chain(own_report);
         let mut surviving = SurvivingBlocks {
@@ -100,10 +102,11 @@ impl LocalValidator {
             time_ms: parent.time_ms.add_ms(1),
             reporters: reports.values().map(|report| report.reporter).collect(),
             discarded_height: chain.discarded_height,
-            lost_sealing_keys: list_lost_keys(sealing, &reports),
+            lost_sealing_keys: list_lost_keys(sealing, &reports, rules_version),
         };
-        let last = (self.execute_recovery(&blocks, get_block_id(parent), recovery.clone()))
-            .expect("a recovery block can follow any block");
+        let last =
+            (self.execute_recovery(&blocks, get_block_id(parent), recovery.clone(), rules_version))
+                .expect("a recovery block can follow any block");
         let validators = &last.context.validators;
         let (reported, required) =
             (validators.sum_stake(reports.into_keys()), validators.get_quorum_stake());
@@ -115,16 +118,22 @@ impl LocalValidator {
     }
 
     /// Executes `recovery`, whose block is `header`. The plan omits the prepared blocks.
+    /// The caller must have replayed `evidence`.
     pub fn plan_locked_recovery(
-        &mut self,
+        &self,
         evidence: &RecoveryEvidence,
         header: &BlockHeader,
         recovery: ChainRecovery,
+        rules_version: RulesVersion,
     ) -> Result<RecoveryPlan> {
-        self.replay_evidence(evidence)?;
         let (blocks, stored) = (self.execute_proposals(evidence)?, self.ledger.get_height());
-        let last = (self.execute_recovery(&blocks, get_parent_id(header), recovery.clone()))
-            .ok_or(RecoveryError::UnreachableBlock { height: header.height, stored })?;
+        let last = (self.execute_recovery(
+            &blocks,
+            get_parent_id(header),
+            recovery.clone(),
+            rules_version,
+        ))
+        .ok_or(RecoveryError::UnreachableBlock { height: header.height, stored })?;
         Ok(RecoveryPlan::new(Vec::new(), recovery, &last))
     }
 
@@ -178,14 +187,24 @@ fn verify_reports<'a>(
 }
 
 /// Returns the keys of which the reporters have lost so many shares that the rest open nothing. A
-/// share is lost if it is neither on its holder's disk nor revealed on the ledger.
-fn list_lost_keys(sealing: &SealingState, reports: &Reports<'_>) -> Vec<SealingKey> {
+/// share is lost if it is neither on its holder's disk nor revealed on the ledger. Before rules
+/// version 5, it is lost if its holder has neither the share nor a log.
+fn list_lost_keys(
+    sealing: &SealingState,
+    reports: &Reports<'_>,
+    rules_version: RulesVersion,
+) -> Vec<SealingKey> {
     let is_lost = |shared: &&SharedKey| {
         let round = &shared.round;
         let shares = round.players.iter().zip(list_revealed_shares(shared));
         let lost = shares.filter(|((holder, _), is_revealed)| {
-            !is_revealed
-                && reports.get(holder).is_some_and(|it| !it.share_rounds.contains(&round.number))
+            reports.get(holder).is_some_and(|report| {
+                let is_recoverable = match rules_version >= RulesVersion::V5 {
+                    true => *is_revealed,
+                    false => report.reporter.has_log,
+                };
+                !is_recoverable && !report.share_rounds.contains(&round.number)
+            })
         });
         3 * lost.count() >= round.players.len()
     };

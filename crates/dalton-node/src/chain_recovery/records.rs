@@ -48,7 +48,7 @@ impl ExportRecord {
     }
 }
 
-/// What a key has signed for the recovery of an epoch. A copy beside the key outlasts the data directory.
+/// What a key has signed for the chain's next recovery. A copy beside the key outlasts the data directory.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ApprovalRecord {
@@ -60,6 +60,8 @@ pub struct ApprovalRecord {
     /// commit vote, and so counts as a lock.
     round: Option<u32>,
     lock: Option<RecoveryLock>,
+    /// The number of committed recoveries below that block. Release 0.5.0 did not record it.
+    recovery_count: Option<usize>,
 }
 
 /// The latest round of which the validator has installed a quorum's approvals, and their block.
@@ -73,7 +75,14 @@ pub struct RecoveryLock {
 impl ApprovalRecord {
     fn new(round: u32, header: &BlockHeader, lock: Option<RecoveryLock>) -> Self {
         let BlockHeader { epoch, height, .. } = *header;
-        Self { epoch, height, hash: header.get_hash(), round: Some(round), lock }
+        Self {
+            epoch,
+            height,
+            hash: header.get_hash(),
+            round: Some(round),
+            lock,
+            recovery_count: None,
+        }
     }
 
     pub fn get_round(&self) -> u32 {
@@ -140,11 +149,39 @@ impl ApprovalRecord {
         [key_path, config.data_directory.join("approved-recovery.toml")]
     }
 
-    /// Returns the newest of the copies. A record is void once a committed block has ended its epoch.
-    pub fn load_latest(paths: &[PathBuf], current_epoch: Epoch) -> Result<Option<Self>, FileError> {
+    pub fn set_recovery_count(&mut self, recovery_count: usize) {
+        self.recovery_count = Some(recovery_count);
+    }
+
+    /// Returns the record that binds the key on a ledger in `epoch` with `recovery_count` recoveries.
+    /// Only a committed recovery voids a record. The end of its epoch does not, because the recorded
+    /// recovery may have committed elsewhere and discarded the block that ends the epoch.
+    pub fn load_binding(
+        paths: &[PathBuf],
+        epoch: Epoch,
+        recovery_count: usize,
+    ) -> Result<Option<Self>, RecoveryError> {
+        let record = Self::load_latest(paths, |record| {
+            record.recovery_count.map_or(record.epoch >= epoch, |count| count >= recovery_count)
+        })?;
+        match record.and_then(|record| record.recovery_count) {
+            Some(expected) if expected > recovery_count => {
+                Err(RecoveryError::MissingRecovery { expected, found: recovery_count })
+            }
+            _ => Ok(record),
+        }
+    }
+
+    /// Returns the newest of the copies that satisfy `predicate`.
+    fn load_latest(
+        paths: &[PathBuf],
+        predicate: impl Fn(&Self) -> bool,
+    ) -> Result<Option<Self>, FileError> {
         let records: Result<Vec<_>, _> = paths.iter().map(|path| Self::load(path)).collect();
-        let records = records?.into_iter().flatten().filter(|it| it.epoch >= current_epoch);
-        Ok(records.max_by_key(|it| (it.get_round(), it.get_lock().map(|lock| lock.round))))
+        let records = records?.into_iter().flatten().filter(predicate);
+        Ok(records.max_by_key(|it| {
+            (it.recovery_count, it.get_round(), it.get_lock().map(|lock| lock.round))
+        }))
     }
 
     fn load(path: &Path) -> Result<Option<Self>, FileError> {
@@ -187,10 +224,10 @@ pub fn restrict_voting(
     voting_state: &mut VotingState,
 ) -> Result<(), NodeError> {
     let exported = ExportRecord::load(storage, voting_state)?.map(|record| record.epoch);
-    let approved = ApprovalRecord::load_latest(
-        &ApprovalRecord::list_paths(config, identity),
-        voting_state.epoch,
-    )?;
+    let approved =
+        ApprovalRecord::load_latest(&ApprovalRecord::list_paths(config, identity), |record| {
+            record.epoch >= voting_state.epoch
+        })?;
     let left_epoch = exported.max(approved.map(|record| record.epoch));
     voting_state.requires_rejoin |= Some(voting_state.epoch) <= left_epoch;
     if let Some(epoch) = exported {

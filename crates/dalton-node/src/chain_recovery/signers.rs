@@ -62,12 +62,12 @@ impl Signers {
         headers: &[BlockHeader],
     ) -> Result<Vec<Vote>> {
         let header = headers.last().expect("a proposal ends with its recovery block");
-        let earlier =
-            ApprovalRecord::load_latest(&self.record_paths, local.ledger.get_context().epoch)?;
-        let record = match phase {
+        let earlier = load_binding_record(&self.record_paths, local)?;
+        let mut record = match phase {
             Phase::Prepare => ApprovalRecord::add_approval(earlier, round, header)?,
             Phase::Commit => ApprovalRecord::add_lock(earlier, round, header),
         };
+        record.set_recovery_count(count_recoveries(local));
         // The nonce of a report must outlast a prepared block that ends the report's epoch.
         let export = ExportRecord::load(&local.storage, &local.recovered.voting_state)?;
         let export =
@@ -90,9 +90,23 @@ impl Signers {
     }
 }
 
+/// Counts the recovery blocks up to the ledger's height.
+fn count_recoveries(local: &LocalValidator) -> usize {
+    let chain = local.membership.configurations.get_chain();
+    let proof_count = local.ledger.get_context().configuration_number as usize;
+    chain.get_proofs().iter().take(proof_count).filter(|proof| proof.is_recovery()).count()
+}
+
+fn load_binding_record(
+    paths: &[PathBuf],
+    local: &LocalValidator,
+) -> Result<Option<ApprovalRecord>> {
+    ApprovalRecord::load_binding(paths, local.ledger.get_context().epoch, count_recoveries(local))
+}
+
 /// Returns the hash of the recovery that the validator's key has locked.
 pub fn find_locked_hash(config: &NodeConfig, local: &LocalValidator) -> Result<Option<Digest>> {
     let paths = ApprovalRecord::list_paths(config, &local.identity);
-    let record = ApprovalRecord::load_latest(&paths, local.ledger.get_context().epoch)?;
+    let record = load_binding_record(&paths, local)?;
     Ok(record.and_then(|record| record.get_lock()).map(|lock| lock.hash))
 }

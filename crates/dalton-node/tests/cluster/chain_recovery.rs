@@ -5,9 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use dalton_client::files;
 use dalton_consensus::Message;
+use dalton_ledger::Ledger;
 use dalton_node::chain_recovery::*;
 use dalton_node::{Node, NodeError, NodeOptions};
 use dalton_types::*;
@@ -234,6 +236,38 @@ impl Cluster {
         cluster.start_nodes(0..3).await;
         cluster.wait_for_height(0, Height(SNAPSHOT_DISTANCE_BLOCKS + 40)).await;
         cluster
+    }
+
+    /// Only validator 3 keeps a committed update. The others install a recovery that discards it.
+    async fn install_recovery_below_update() -> (Self, RecoveryProposal) {
+        let mut cluster = Self::start(4).await;
+        let change = ConfigurationChange::SetRecoveryLeaders { indexes: vec![ValidatorIndex(1)] };
+        commit_transaction(&cluster.create_client(), cluster.sign_update(change)).await;
+        cluster.wait_for_status(3, |status| status.epoch >= Epoch(1)).await;
+        cluster.stop_running_nodes();
+        (0..3).for_each(|index| cluster.delete_data_directory(index));
+        let proposal = cluster.propose_from_reports(0..3);
+        let approvals = [0, 1, 2].map(|index| cluster.approve_recovery(index, &proposal).unwrap());
+        for index in 0..3 {
+            cluster.install_proposal(index, &proposal, &approvals).unwrap();
+        }
+        (cluster, proposal)
+    }
+
+    /// Returns the proposal of release 0.5.0 for a chain without blocks.
+    fn propose_with_rules_4(&self, indexes: Range<usize>) -> RecoveryProposal {
+        let (proposal, context) = (self.propose_from_reports(indexes), &self.chain.context);
+        let votes =
+            BlockVotes { rules_version: RulesVersion::V4, ..proposal.recovery.clone().into() };
+        let BlockHeader { height, parent_hash, time_ms, .. } = proposal.headers[0];
+        let ledger = Ledger::from_genesis(context.clone(), &self.chain.genesis, None).unwrap();
+        let input = BlockInput::from_votes(context, height, time_ms, &votes, &[]);
+        let (output, _) = ledger.execute_block(&[], &input);
+        let (body, time) =
+            (BlockBody::new(Vec::new(), &output.results), (time_ms, votes.get_hash()));
+        let header =
+            BlockHeader::from_execution(context, (height, parent_hash), time, &body, &output);
+        RecoveryProposal { headers: vec![header], ..proposal }
     }
 
     /// Destroys the data log from the first copy on. That copy's frame can also hold a committed
@@ -489,11 +523,59 @@ async fn a_validator_that_has_installed_an_abandoned_proposal_follows_the_commit
 #[test]
 fn an_approval_record_without_a_round_is_a_lock() {
     let cluster = Cluster::create(4, |_| {});
-    let [first, second] = [0..3, 0..4].map(|indexes| cluster.propose_from_reports(indexes));
+    let (first, second) = (cluster.propose_with_rules_4(0..3), cluster.propose_from_reports(0..4));
     let record = format!("epoch = 0\nheight = 1\nhash = \"{}\"\n", first.headers[0].get_hash());
     fs::write(cluster.configs[0].data_directory.join("approved-recovery.toml"), record).unwrap();
     assert_refused(cluster.approve_in_round(0, &second, 1), "which may be committed");
     cluster.approve_in_round(0, &first, 1).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proposal_of_the_previous_rules_version_commits() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let proposal = cluster.propose_with_rules_4(0..4);
+    let approvals = [0, 1, 2].map(|index| cluster.approve_in_round(index, &proposal, 1).unwrap());
+    for index in 0..3 {
+        cluster.install_proposal(index, &proposal, &approvals).unwrap();
+    }
+    cluster.start_installed_nodes(0..3);
+    let (_, certificate) = cluster.commit_transfers(1).await.remove(0);
+    assert_eq!(certificate.configurations[0].block.header, proposal.headers[0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_discarded_update_does_not_end_the_exchange_of_commit_votes() {
+    let (mut cluster, proposal) = Cluster::install_recovery_below_update().await;
+    cluster.start_node(3, None);
+    let starts = [0, 1].map(|index| cluster.spawn_start(index));
+    // Validator 3 answers their requests with the update's proof. No quorum has started yet.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(starts.iter().all(|start| !start.is_finished()));
+    cluster.stop_node(3);
+    cluster.start_installed_nodes(2..3);
+    for (index, start) in starts.into_iter().enumerate() {
+        cluster.nodes[index] = Some(start.join().unwrap().unwrap());
+    }
+    let (_, certificate) = cluster.commit_transfers(1).await.remove(0);
+    assert_eq!(certificate.configurations[0].block.header, proposal.headers[0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_outlasts_a_discarded_block_that_ends_its_epoch() {
+    let (mut cluster, _) = Cluster::install_recovery_below_update().await;
+    cluster.start_node(3, None);
+    let height = cluster.wait_for_status(3, |_| true).await.committed_height;
+    for index in 1..3 {
+        cluster.delete_data_directory(index);
+        cluster.start_node(index, None);
+        cluster.wait_for_height(index, height).await;
+    }
+    cluster.stop_running_nodes();
+    let rival = cluster.propose_from_reports(1..4);
+    assert!(rival.headers.last().unwrap().epoch > Epoch(0));
+    for (index, round) in [(1, 0), (2, 1)] {
+        assert_refused(cluster.approve_in_round(index, &rival, round), "which may be committed");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -54,6 +54,9 @@ pub enum Command {
         /// A directory, or s3://BUCKET/PREFIX?credentials=FILE&endpoint=URL&region=NAME
         #[arg(long, value_name = "LOCATION")]
         store: String,
+        /// Accept the loss of the configuration updates whose blocks no store or disk holds
+        #[arg(long)]
+        discard_unstored_updates: bool,
     },
 }
 
@@ -116,10 +119,12 @@ impl Command {
             Self::Status(connection) => {
                 block_on(async { describe_archives(&connection.create_client()?).await })
             }
-            Self::Restore { config, store } => block_on(async {
+            Self::Restore { config, store, discard_unstored_updates } => block_on(async {
                 let node_config = load_config_in_node_release(&config)?;
                 let store = StoreLocation::from(store).open_store(Path::new(""))?;
-                match dalton_node::restore_validator(&node_config, store).await {
+                match dalton_node::restore_validator(&node_config, store, discard_unstored_updates)
+                    .await
+                {
                     // On a new disk, only the store's proofs show that the staged release is current.
                     Err(error @ NodeError::ReleaseRequired { .. }) => {
                         let releases = ReleaseStore::for_validator(&config)?;
@@ -171,7 +176,7 @@ impl InitArguments {
 }
 
 fn describe_restored_range(range: &RestoredRange, config: &Path) -> Report {
-    let RestoredRange { snapshot_height, last_height, errors } = range;
+    let RestoredRange { snapshot_height, last_height, unstored_update_heights, errors } = range;
     let mut text = match snapshot_height.0 {
         0 => format!(
             "Restored the blocks through {last_height}; the store has no intact snapshot.\n"
@@ -180,6 +185,10 @@ fn describe_restored_range(range: &RestoredRange, config: &Path) -> Report {
             "Restored the snapshot at height {snapshot_height} and the blocks through {last_height}.\n"
         ),
     };
+    for height in unstored_update_heights {
+        let message = format!("certified block {height}, which changes the configuration");
+        text += &format_field("Lacks", &message);
+    }
     let errors: Vec<_> = errors.iter().map(ToString::to_string).collect();
     text.extend(errors.iter().map(|error| format_field("Damage", error)));
     let status = if errors.is_empty() {
@@ -190,8 +199,7 @@ fn describe_restored_range(range: &RestoredRange, config: &Path) -> Report {
                  store, or repair this one with `dalton archive verify --repair-from`.";
         ExitStatus::InvalidCertificate
     };
-    let json =
-        json!({ "snapshot_height": snapshot_height, "last_height": last_height, "damage": errors });
+    let json = json!({ "snapshot_height": snapshot_height, "last_height": last_height, "unstored_update_heights": unstored_update_heights, "damage": errors });
     Report { text, json, status }
 }
 

@@ -83,7 +83,7 @@ async fn a_validator_without_a_disk_starts_from_peers_or_from_an_archived_snapsh
         cluster.configs[index].pruning.required_archive_count = required_archive_count;
         let mut restored_height = Height(0);
         if let Some(store) = store {
-            let range = restore_validator(&cluster.configs[index], store).await.unwrap();
+            let range = restore_validator(&cluster.configs[index], store, false).await.unwrap();
             restored_height = range.last_height;
         }
         cluster.start_node(index, None);

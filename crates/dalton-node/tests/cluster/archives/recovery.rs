@@ -72,7 +72,7 @@ impl Fixture {
         for index in 0..VALIDATOR_COUNT {
             self.cluster.delete_data_directory(index);
             let config = &self.cluster.configs[index];
-            height = restore_validator(config, self.get_store()).await.unwrap().last_height;
+            height = restore_validator(config, self.get_store(), false).await.unwrap().last_height;
         }
         let (store, cluster) = (self.get_store(), &mut self.cluster);
         let mut evidence = cluster.export_reports(0..4);
@@ -112,7 +112,7 @@ async fn a_recovery_without_any_disk_keeps_the_blocks_of_the_open_window() {
     wait_until(async || {
         let config = &fixture.cluster.configs[0];
         let _ = fs::remove_dir_all(&config.data_directory);
-        restore_validator(config, fixture.get_store()).await.unwrap().last_height >= height
+        restore_validator(config, fixture.get_store(), false).await.unwrap().last_height >= height
     })
     .await;
     let (store, cluster) = (fixture.get_store(), &mut fixture.cluster);
@@ -157,7 +157,7 @@ async fn a_validator_with_a_rotated_key_is_restored_while_no_other_runs() {
     cluster.commit_update(&fixture.client, changes).await;
     cluster.replace_key(3, key);
     fixture.lose_disks(0..VALIDATOR_COUNT).await;
-    restore_validator(&fixture.cluster.configs[3], fixture.get_store()).await.unwrap();
+    restore_validator(&fixture.cluster.configs[3], fixture.get_store(), false).await.unwrap();
     fixture.cluster.start_node(3, None);
 }
 
@@ -224,6 +224,8 @@ async fn an_archive_node_follows_a_recovery_whose_block_is_in_a_committed_window
 async fn an_archive_node_stops_if_its_last_block_is_below_a_recovery_and_not_its_ancestor() {
     let mut fixture = Fixture::start(&["a"], 2000, false).await;
     fixture.start_archive(0);
+    // The last stored block must be above the archive's registration, whose proof fixes its header.
+    fixture.cluster.commit_transfers(1).await;
     fixture.wait_for_copies(1).await;
     fixture.stop_archive(0);
     let _ = fs::remove_dir_all(fixture.get_path("a/tails"));
@@ -271,6 +273,54 @@ async fn an_archive_node_stops_if_a_recovery_has_discarded_its_configuration() {
     cluster.approve_and_install(0..4, &cluster.propose_from_reports(0..4));
     cluster.start_nodes(0..VALIDATOR_COUNT).await;
     fixture.wait_for_discard_error().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_archive_node_stores_the_block_of_each_configuration_proof() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    fixture.start_archive(0);
+    let height = fixture.cluster.commit_transfers(1).await[0].1.block.header.height;
+    fixture.wait_for_archive(0, |status| status.followed_height >= height).await;
+    let archive = fixture.open_store(0).await;
+    let update_height = archive.get_configurations().get_proofs()[0].block.header.height;
+    // A stop or a stall would also store the tail.
+    assert!(archive.read_tail().await.unwrap().get_last_header().height >= update_height);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_discards_an_unstored_update_only_if_the_restore_omits_its_proof() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    fixture.start_archive(0);
+    let height = fixture.cluster.commit_transfers(1).await[0].1.block.header.height;
+    fixture.wait_for_archive(0, |status| status.followed_height >= height).await;
+    fixture.stop_archive(0);
+    let cluster = &fixture.cluster;
+    cluster.configurations.fetch_from_endpoints(cluster.list_running_endpoints()).await;
+    let indexes = vec![ValidatorIndex(1)];
+    let changes = vec![ConfigurationChange::SetRecoveryLeaders { indexes }];
+    cluster.commit_update(&fixture.client, changes).await;
+    let chain = cluster.configurations.get_chain();
+    fixture.open_store(0).await.store_configurations(chain.get_proofs()).await.unwrap();
+    fixture.cluster.stop_running_nodes();
+
+    let restore_from_store = async |index: usize, discards_unstored_updates| {
+        fixture.cluster.delete_data_directory(index);
+        let (config, store) = (&fixture.cluster.configs[index], fixture.get_store());
+        let range = restore_validator(config, store, discards_unstored_updates).await.unwrap();
+        assert_eq!(range.unstored_update_heights, [chain.get_proofs()[1].block.header.height]);
+        range.last_height
+    };
+    restore_from_store(0, false).await;
+    let result = propose_recovery(&fixture.cluster.configs[0], Default::default());
+    assert!(matches!(result, Err(RecoveryError::MissingCertifiedBlock { .. })));
+    let last_height = restore_from_store(0, true).await;
+    for index in 1..3 {
+        restore_from_store(index, true).await;
+    }
+    let proposal = fixture.cluster.propose_from_reports(0..3);
+    assert_eq!(proposal.headers[0].height, last_height.add_blocks(1));
+    fixture.cluster.approve_and_install(0..3, &proposal);
+    fixture.cluster.start_nodes(0..3).await;
 }
 
 /// A kill leaves the store as it is at that moment.
