@@ -22,7 +22,7 @@ Four validators are 150 ms apart on unlimited links, and get 80,000 bids in the 
 
 ## A short queue at the interface
 
-`tests/scenarios/peaks/short-queue.toml`: seven validators with 200 Mbit/s and a queue of 64 KiB. With a queue of 100 ms no bid is late.
+`tests/known_issues/short-queue.toml`: seven validators with 200 Mbit/s and a queue of 64 KiB. With a queue of 100 ms no bid is late.
 
 While it repeats its bids, a busy owner flushes 60 KB every 10 ms, which is 290 Mbit/s to six peers. Each link sends its copy within 4 ms, so the interface drops packets and then idles.
 Of that owner's 28 batches from 580 to 320 ms before the cutoff, none reached more than two of the six peers. From 210 ms on, each reached five or six.

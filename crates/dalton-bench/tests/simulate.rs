@@ -273,7 +273,7 @@ fn seed_replays_exactly_with_any_thread_count() {
 #[test]
 #[should_panic(expected = "accepted bids are late")]
 fn known_issue_repeated_bids_overflow_short_interface_queues() {
-    let scenario = read_scenario(Path::new("tests/scenarios/peaks/short-queue.toml"));
+    let scenario = read_scenario(Path::new("tests/known_issues/short-queue.toml"));
     let late_count = simulate_seeds(&scenario, 1..2)[0].missed_accepted_bid_count;
     assert!(late_count == 0, "{late_count} accepted bids are late");
 }
