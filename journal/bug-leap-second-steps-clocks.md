@@ -74,6 +74,8 @@ both directions: they follow a forward step and defer a backward one. A timely b
 
 ## Signing neither time
 
+The pause that this section describes [was later deleted](bug-repair-halts-bare-quorum.md), with its tests. The argument about steps within 1.1 s still holds.
+
 That argument shows that no *time* is right under both references. It does not show that a wrong time must be signed, and I had overrated the deferral: the anchor follows the stepped majority, so
 with two wrong sources the clocks were 110 ms off after a minute anyway. With two repaired sources they were 2,999 ms off.
 

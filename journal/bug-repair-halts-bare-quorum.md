@@ -25,6 +25,8 @@ Only the new time keeps both promises, and in the third execution it is 3 s late
 **Expected to fail**, with their limits unchanged, because they are the third execution: `known_issue_backward_step_of_two_sources_moves_clocks_while_a_validator_is_down` and
 `known_issue_backward_step_that_a_byzantine_validator_confirms_moves_clocks_with_one_validator_down`.
 
-**Open.** One of 2,100 seeds that guided no fix fails, and one of the 3,000 that did. On a chain whose drift start is a month old, validators restart with wrong sources and with stored corrections that are minutes apart.
+The first of them also checked the recovery after the validator's return, and the mark hid [a regression](bug-backward-step-outlasts-downtime.md).
+
+**Open.** Seed 971 fails, and none of 3,000 that guided no fix. On a chain whose drift start is a month old, validators restart with wrong sources and with stored corrections that are minutes apart.
 Those that are ahead of the last block sign nothing while the others may be attesting, which by the code lasts 22 s from a start. A split is detected only among clocks that sign.
 `known_issue_restart_with_wrong_sources_and_different_corrections_delays_the_signing` is expected to fail.

@@ -14,5 +14,6 @@ Calibration version 5 stores each link's last interval for that. Limiting the pr
 A source that steps during a gap, by less than the hard intervals prove, keeps its clock capped to it.
 
 **What remains.** A shift of under 200 ppm of the gap passes, and so does [one that is gradual on a running link](bug-asymmetry-mimics-drift.md).
+[Changes of one direction at a time](bug-two-route-changes-admit-late-bid.md) passed too.
 
 **Test.** `asymmetry_that_shifts_during_a_restart_or_an_outage_lifts_no_cap` in `dalton-clock/tests/mesh/cap.rs`.

@@ -43,6 +43,9 @@ pub(crate) struct DelayShifts {
     disagreement: Option<Disagreement>,
     /// [`Measurement::source_shift`] when both sources were last disciplined.
     disciplined_source_shift: Option<Nanoseconds>,
+    /// [`Measurement::source_shift`] and the midpoint of the hard interval after the last adjustment,
+    /// or at most a [`WINDOW`] ago, and when they were measured.
+    previous_offsets: Option<([Nanoseconds; 2], MonotonicTime)>,
 }
 
 impl DelayShifts {
@@ -59,8 +62,18 @@ impl DelayShifts {
                 ..Self::default()
             };
         }
+        let adjustment = self.measure_adjustment(measurement, now);
         if let Some(delays) = &mut record.minimum_delays {
             self.restore_delays(delays, measurement, now);
+            // A calibration that only assumed accurate sources may include an error that `adjustment`
+            // has repaired, unless the hard interval refutes that.
+            let proven_offset = delays.narrow_bounds(measurement.source_bounds).get_proven_offset();
+            if self.disciplined_source_shift.is_none()
+                && adjustment * proven_offset.signum() > 0
+                && !proves_disagreement(measurement.source_bounds)
+            {
+                *delays = delays.apply_shift(adjustment);
+            }
             // A source that has since been adjusted, or may have been, could have stated a false bound.
             let is_adjusted = (self.disciplined_source_shift)
                 .is_none_or(|shift| has_adjusted_source(shift, measurement));
@@ -74,6 +87,20 @@ impl DelayShifts {
             proves_disagreement(record.narrow_bounds(measurement.source_bounds));
         self.disagreement = self.extend_disagreement(record, measurement, now);
         record.is_disagreeing = self.disagreement.is_some();
+    }
+
+    /// Returns how far steps and slews have moved the offset, once that is too fast for drift. A restart
+    /// of the peer changes only `source_shift`, and a delay only the midpoint, so neither counts.
+    fn measure_adjustment(&mut self, measurement: &Measurement, now: MonotonicTime) -> Nanoseconds {
+        let offsets = [measurement.source_shift, measurement.source_bounds.get_midpoint()];
+        let (previous, measured_at) = *self.previous_offsets.get_or_insert((offsets, now));
+        let changes = [offsets[0] - previous[0], offsets[1] - previous[1]];
+        let common_change = 0.clamp(changes[0].min(changes[1]), changes[0].max(changes[1]));
+        let is_adjustment = common_change.abs() > MAX_DRIFT_PER_WINDOW;
+        if is_adjustment || now >= measured_at + WINDOW {
+            self.previous_offsets = Some((offsets, now));
+        }
+        if is_adjustment { common_change } else { 0 }
     }
 
     /// Shifts that cancel each other leave the minimum delays as they were.

@@ -17,7 +17,7 @@ const CHECK_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct GapCheck {
-    /// The last calibrated interval that needed no check.
+    /// The last calibrated interval that needed no check, or an earlier one that is still narrower.
     pub sample: Option<Sample>,
     /// The link's `reachable_since` at the previous measurement.
     reachable_since: Option<MonotonicTime>,
@@ -43,12 +43,20 @@ impl GapCheck {
                 || measurement.are_sources_disciplined()
                 || has_adjusted_source(source_shift, measurement)
         });
-        if self.check.is_none() {
-            self.sample = Some(Sample { bounds: calibrated_bounds, taken_at: now.0.into() });
-            return false;
-        }
         let offset = calibrated_bounds.get_proven_offset();
         let earlier_bounds = self.sample.and_then(|it| it.extrapolate_bounds(now, u64::MAX));
+        if self.check.is_none() {
+            // A longer delay widens the interval, which is no evidence that the sources have moved.
+            let is_earlier_better = earlier_bounds.is_some_and(|bounds| {
+                bounds.get_width() < calibrated_bounds.get_width()
+                    && bounds.intersect_with(calibrated_bounds).get_width() > 0
+                    && bounds.extend_to_zero().clamp_value(offset) == offset
+            });
+            if !is_earlier_better {
+                self.sample = Some(Sample { bounds: calibrated_bounds, taken_at: now.0.into() });
+            }
+            return false;
+        }
         earlier_bounds.is_some_and(|bounds| bounds.extend_to_zero().clamp_value(offset) != offset)
     }
 }

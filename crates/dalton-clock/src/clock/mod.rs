@@ -105,6 +105,8 @@ enum State {
 ///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart. Then it
 ///   may move as much further as sources can have drifted, or any distance if one has a fault.
 /// - **Source steps.** A step of the source moves no clock while more than `f` stake contradicts it.
+/// - **Last block.** A clock that is over 1.1 s behind it steps to a later time that the sources of
+///   more than `f` stake have.
 /// - **Holdover.** Without a quorum it runs on the monotonic clock, and signs for at most 10 s
 ///   unless its source is known to be accurate.
 #[derive(Debug)]
@@ -298,6 +300,7 @@ impl Clock {
         received_at: ClockReading,
     ) -> bool {
         let own = self.get_own_offsets(received_at);
+        let is_halted = self.is_behind_last_block(0, received_at);
         let Some(link) = self.links.get_mut(peer.to_usize()).filter(|_| peer != self.index) else {
             return false;
         };
@@ -309,7 +312,7 @@ impl Clock {
         {
             link.exchanged_source_offset = bounds.get_proven_offset();
         }
-        let is_waiting = self.state != State::Tracking || self.is_ahead_of_quorum;
+        let is_waiting = self.state != State::Tracking || self.is_ahead_of_quorum || is_halted;
         if is_waiting && !was_fresh && link.is_fresh(received_at.monotonic) {
             self.next_evaluation = MonotonicTime(0);
         }
@@ -457,6 +460,8 @@ impl Clock {
         let allowed_moves = self.defer_move_to_cap(allowed_moves, now);
         let allowed_moves =
             self.restrict_to_source_range(allowed_moves, &measurements, is_split, now);
+        let allowed_moves =
+            self.advance_past_last_block(allowed_moves, &measurements, &survey, now);
         let has_stepped = if self.state == State::Tracking {
             self.correct_proven_skew(allowed_moves, now)
                 || self.track_peers(survey, allowed_moves, is_split, now)

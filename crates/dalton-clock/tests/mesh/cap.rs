@@ -140,6 +140,85 @@ fn asymmetry_that_shifts_during_a_restart_or_an_outage_lifts_no_cap() {
     }
 }
 
+/// Sets the one-way delays into and out of the region of validators 0 to 2.
+fn set_region_delays(mesh: &mut Mesh, inbound_ms: i64, outbound_ms: i64) {
+    mesh.network.change_paths(|sender, recipient, path| {
+        let delay_ms = if recipient < 3 { inbound_ms } else { outbound_ms };
+        path.delay_ns = delay_ms * MILLISECOND * i64::from((sender < 3) != (recipient < 3));
+    });
+}
+
+fn create_undisciplined_mesh() -> Mesh {
+    let mut mesh = Mesh::new(&[1; 7], 1).with_sources(1, 0);
+    mesh.machines.iter_mut().for_each(|machine| machine.stated_error_ns = Some(16 * SECOND));
+    mesh
+}
+
+/// Changes the delay of one direction at each of two restarts, which are `interval_ns` apart.
+fn change_routes_at_two_restarts(interval_ns: i64) -> Mesh {
+    let mut mesh = create_undisciplined_mesh();
+    set_region_delays(&mut mesh, 160, 160);
+    for (duration_ns, outbound_ms) in [(20 * SECOND, 160), (interval_ns, 2)] {
+        mesh = mesh.start_all();
+        mesh.run_for(duration_ns);
+        mesh.machines.iter_mut().for_each(|machine| machine.clock = None);
+        mesh.run_for(SECOND);
+        set_region_delays(&mut mesh, 318, outbound_ms);
+    }
+    mesh.start_all()
+}
+
+#[test]
+fn route_changes_at_two_restarts_lift_no_cap() {
+    for interval_s in [18, 90, 200] {
+        assert_capped_for(&mut change_routes_at_two_restarts(interval_s * SECOND), 120 * SECOND);
+    }
+}
+
+/// In 15 minutes, sources that drift apart by 200 ppm give the same measurements.
+#[test]
+#[should_panic(expected = "time_accuracy: a corrected clock is")]
+fn known_issue_route_changes_15_minutes_apart_move_undisciplined_clocks() {
+    let error_ms = change_routes_at_two_restarts(900 * SECOND).run_for(120 * SECOND).error_ms;
+    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
+}
+
+/// The initial error of validators 0 to 2 cancels the asymmetry, so the links seem symmetric.
+fn repair_sources_on_asymmetric_path(error_ms: i64, duration_ms: i64) -> Mesh {
+    let mut mesh = create_undisciplined_mesh();
+    set_region_delays(&mut mesh, 160 + error_ms, 160 - error_ms);
+    mesh.machines[..3].iter_mut().for_each(|it| it.source_error_ns -= error_ms * MILLISECOND);
+    let mut mesh = mesh.start_all();
+    mesh.run_for(10 * SECOND);
+    for _ in 0..duration_ms {
+        for machine in &mut mesh.machines[..3] {
+            machine.source_error_ns += error_ms * MILLISECOND / duration_ms;
+        }
+        mesh.run_for(MILLISECOND);
+    }
+    mesh.run_for(10 * SECOND);
+    mesh
+}
+
+#[test]
+fn clocks_follow_a_repair_of_sources_behind_an_asymmetric_path() {
+    for error_ms in [158_i64, 90, 70, -70, -158] {
+        for duration_ms in [1, 2000, 15_000, error_ms.abs() * 2000] {
+            println!("error_ms={error_ms}, duration_ms={duration_ms}");
+            let mut mesh = repair_sources_on_asymmetric_path(error_ms, duration_ms);
+            assert_capped_for(&mut mesh, 120 * SECOND);
+        }
+    }
+}
+
+/// A slew of 200 ppm is too slow to count as an adjustment.
+#[test]
+#[should_panic(expected = "time_accuracy: a corrected clock is")]
+fn known_issue_slow_repair_behind_an_asymmetric_path_leaves_clocks_off() {
+    let error_ms = repair_sources_on_asymmetric_path(158, 790_000).run_for(10 * SECOND).error_ms;
+    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
+}
+
 #[test]
 fn unreachable_peer_does_not_keep_the_cap_of_a_repaired_source_lifted() {
     let mut mesh = create_mesh(1, 0, 5);

@@ -78,20 +78,61 @@ fn bare_quorum_agrees_on_the_time_of_two_repaired_sources_also_after_a_restart()
     }
 }
 
-/// The measurements equal those of a backward repair that validator 1 misses.
-#[test]
-#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
-fn known_issue_backward_step_of_two_sources_moves_clocks_while_a_validator_is_down() {
-    let mut mesh = start_mesh(0, None, 1);
+/// Stops validator 0, and steps the sources of validators 2 and 3 by `step_ns`.
+fn step_sources_during_downtime(
+    step_ns: i64,
+    undisciplined_index: Option<usize>,
+    seed: u64,
+) -> Mesh {
+    let mut mesh = start_mesh(0, undisciplined_index, seed);
     mesh.machines[0].clock = None;
     mesh.run_for(3 * SECOND);
     mesh.machines[2..]
         .iter_mut()
-        .for_each(|machine| machine.step_source(-3 * SECOND, Some(MILLISECOND)));
-    mesh.run_for(60 * SECOND).assert_within(50.0, 50.0);
+        .for_each(|machine| machine.step_source(step_ns, Some(MILLISECOND)));
+    mesh
+}
+
+#[track_caller]
+fn assert_clocks_recover_after_downtime(mut mesh: Mesh, downtime_ns: i64) {
+    mesh.run_for(downtime_ns);
     mesh.start_process(0);
+    let committed = mesh.ledger.get_clock_state(to_validator(0));
+    mesh.machines[0].get_running_clock().unwrap().set_committed_state(committed);
+    mesh.run_for(SECOND);
     mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
     assert!(mesh.are_honest_synchronized());
+    assert!(mesh.ledger.get_time_ms() > committed.time_ms);
+    mesh.run_for(15 * SECOND);
+    assert_eq!(mesh.list_penalized(), [0; 0]);
+}
+
+#[test]
+fn returning_validator_reverts_a_backward_step_of_two_sources_that_halts_commits() {
+    for seed in 0..12 {
+        let undisciplined_index = [None, Some(0), Some(1)][seed as usize % 3];
+        for (step_s, downtime_s) in [(-3600, 6), (-3600, 60), (-20, 10)] {
+            let mesh = step_sources_during_downtime(step_s * SECOND, undisciplined_index, seed);
+            let downtime_ns = downtime_s * SECOND + seed as i64 * 83 * MILLISECOND;
+            assert_clocks_recover_after_downtime(mesh, downtime_ns);
+        }
+    }
+}
+
+/// Commits have resumed at the stepped time, so the last block favors neither half of the sources.
+#[test]
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_backward_step_of_two_sources_persists_after_a_longer_downtime() {
+    let mesh = step_sources_during_downtime(-3 * SECOND, None, 1);
+    assert_clocks_recover_after_downtime(mesh, 60 * SECOND);
+}
+
+/// The measurements equal those of a backward repair that validator 1 misses.
+#[test]
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_backward_step_of_two_sources_moves_clocks_while_a_validator_is_down() {
+    let mut mesh = step_sources_during_downtime(-3 * SECOND, None, 1);
+    mesh.run_for(60 * SECOND).assert_within(50.0, 50.0);
 }
 
 #[test]

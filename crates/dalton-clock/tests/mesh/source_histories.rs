@@ -15,7 +15,7 @@ const STAKE_DISTRIBUTIONS: [&[u64]; 6] =
 /// With the drift between two corrections of the source, its error stays within 20 ms.
 const MAX_REPAIRED_ERROR_NS: i64 = 19_700_000;
 const CONVERGENCE_TIMEOUT_NS: i64 = 10 * SECOND;
-/// Runs as the expected failure below. Seed 1,000,810 fails in the same way.
+/// Runs as the expected failure below.
 const DELAYED_SIGNING_SEED: u64 = 971;
 const MAX_ERROR_MS: i64 = 50;
 /// The longest link proves no smaller offset: 163 ms of delay, and 90 ms between capped clocks.
@@ -373,8 +373,9 @@ fn connected_clocks_agree_10_s_after_any_source_history() {
 
 /// On a chain whose drift start is a month old, validators restart with stored corrections that are
 /// minutes apart. Those that are ahead of the last block sign nothing while the others may be attesting.
+/// A split is detected only among clocks that sign, so it outlasts the convergence timeout.
 #[test]
-#[should_panic(expected = "recovery: an honest validator signs nothing")]
+#[should_panic(expected = "recovery: the clocks of every quorum are")]
 fn known_issue_restart_with_wrong_sources_and_different_corrections_delays_the_signing() {
     check_unrepaired_history(DELAYED_SIGNING_SEED).unwrap();
 }
