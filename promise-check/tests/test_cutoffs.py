@@ -5,7 +5,7 @@ from dataclasses import replace
 from tampering import assert_detected, find_event, replace_block, replace_event
 
 from promise_check.checks import availability, cutoffs
-from promise_check.checks.auction_model import GUARD_MS, Book
+from promise_check.checks.auction_model import GUARD_MS, Book, add_dropped_bid_owners
 from promise_check.evidence import Evidence, Submission
 from promise_check.faults import Fault
 from promise_check.formats.auctions import CloseStatus
@@ -134,3 +134,14 @@ def test_late_bid_is_a_wrong_answer_only_if_its_validator_is_confirmed(recording
         verdict = cutoffs.check_accepted_bids(accept_late_bid(recording, 250.0, status)[0])
         assert len(verdict.violations) == 1
         assert verdict.has_severe_violation == (status == CloseStatus.COMPLETE)
+
+
+def test_only_the_owner_of_a_droppable_bid_is_unconfirmed_besides_the_certificate(
+    recording: Evidence,
+) -> None:
+    summary = find_complete_auction(recording).auction.summary
+    actual = replace(
+        summary, unconfirmed_validators=frozenset({1}), close_status=CloseStatus.PARTIAL
+    )
+    assert add_dropped_bid_owners(summary, actual, {1, 2}) == actual
+    assert add_dropped_bid_owners(summary, actual, {2}) == summary

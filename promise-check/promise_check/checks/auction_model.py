@@ -5,8 +5,8 @@ block of a settlement or an opening timeout from the events, and predicts everyt
 """
 
 import math
-from collections import Counter
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Sequence, Set
 from dataclasses import dataclass, field, replace
 from itertools import groupby, zip_longest
 
@@ -62,6 +62,19 @@ def limit_close_status(status: CloseStatus, unconfirmed_validators: frozenset[in
     """A validator that an earlier cutoff of the auction left unconfirmed stays so."""
     is_partial = status == CloseStatus.COMPLETE and unconfirmed_validators
     return CloseStatus.PARTIAL if is_partial else status
+
+
+def add_dropped_bid_owners(
+    expected: AuctionSummary, actual: AuctionSummary, possible_owners: Set[int]
+) -> AuctionSummary:
+    """The owner of a bid that a block drops for lack of authority is unconfirmed.
+
+    No client sees a dropped bid, so this takes from `actual` which of `possible_owners` had one.
+    """
+    owners = actual.unconfirmed_validators & possible_owners
+    unconfirmed, status = expected.unconfirmed_validators | owners, expected.close_status
+    status = None if status is None else limit_close_status(CloseStatus(status), unconfirmed)
+    return replace(expected, unconfirmed_validators=unconfirmed, close_status=status)
 
 
 @dataclass
@@ -250,6 +263,8 @@ class AuctionModel:
         # The payments by which the block's awards have replaced loans.
         self.replacements: list[LoanPayment] = []
         self.timed_out_ids: list[bytes] = []
+        # By auction, the validators that were sent a bid whose signers could lose their authority.
+        self.possible_drop_owners: dict[bytes, set[int]] = defaultdict(set)
         self.lifecycle, self.awards = Verdict(), Verdict()
         self.lifecycle_counts: Counter[str] = Counter()
         self.status_counts: Counter[str] = Counter()
@@ -702,7 +717,11 @@ class AuctionModel:
         self, actual: SealedAuction | None, auction: Auction, reason: VoidReason | None
     ) -> None:
         """Compare the terms, the summary of the book and the reason for voiding."""
-        expected = (auction.terms, auction.book.get_summary(), reason)
+        summary = auction.book.get_summary()
+        if actual:
+            owners = self.possible_drop_owners[auction.id]
+            summary = add_dropped_bid_owners(summary, actual.summary, owners)
+        expected = (auction.terms, summary, reason)
         found = actual and (actual.terms, actual.summary, actual.void_reason)
         self.lifecycle.add_case(
             found == expected, f"auction {auction.id.hex()} is {found}, expected {expected}"

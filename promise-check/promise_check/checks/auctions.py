@@ -17,6 +17,7 @@ from ..formats.transactions import (
     Postponement,
     Repayment,
 )
+from .auction_model import add_dropped_bid_owners
 from .ledger import compare_results
 from .ledger_model import replay_chain
 from .verdict import Verdict
@@ -116,10 +117,15 @@ def check_loan_results(evidence: Evidence) -> Verdict:
 
 def check_signed_state(evidence: Evidence) -> Verdict:
     """Every validator's signed auctions and loans equal the model's."""
-    verdict, states = Verdict(), replay_chain(evidence).states
+    verdict, model = Verdict(), replay_chain(evidence)
+    states = model.states
     for answer, statement in evidence.list_statements():
         if isinstance(statement, StateStatement) and statement.query in states:
             value, expected = statement.value, states[statement.query]
+            if isinstance(value, SealedAuction) and isinstance(expected, tuple):
+                terms, summary, result = expected
+                owners = model.sealed.possible_drop_owners[value.id]
+                expected = terms, add_dropped_bid_owners(summary, value.summary, owners), result
             actual = (
                 (value.terms, value.summary, value.result)
                 if isinstance(value, SealedAuction)

@@ -66,6 +66,12 @@ class LedgerModel:
         self.accounts = AccountModel(evidence.genesis.recovery_delay_ms)
         self.unauthorized_ids: set[bytes] = set()
         self.sealed = AuctionModel(self.balances, evidence.plaintexts)
+        for submission in evidence.submissions:
+            match submission.content:
+                case Transaction(sender=sender, operation=Bid(auction_id)) if (
+                    sender in evidence.random_accounts
+                ):
+                    self.sealed.possible_drop_owners[auction_id].add(submission.validator)
         self.books: dict[bytes, Book] = {}
         self.open_books: list[Book] = []
         self.settlements: dict[bytes, list[Settlement]] = defaultdict(list)
