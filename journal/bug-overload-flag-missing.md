@@ -15,3 +15,5 @@
 
 **Open.** Nothing shows a bid that is unread in a socket behind no other bid: behind its own address's other requests, or while the client thread gets no CPU time. A heartbeat of that thread would show the second,
 but would also flag every busy host that has no bid, so it was not built. A clean restart still clears the flag.
+
+**The promise check** then failed one run of four. Its model kept `overloaded_validators` when a cutoff moved, whereas the ledger has always cleared it. The flag had been too rare to show that.

@@ -193,6 +193,7 @@ class Auction:
         self.original_cutoff_ms = self.original_cutoff_ms or self.terms.cutoff_ms
         self.terms = self.compute_moved_terms(cutoff_ms, fixed_terms)
         self.book.cutoff_ms, self.book.close_status = cutoff_ms, None
+        self.book.overloaded_validators = frozenset()
 
     def get_first_cutoff_ms(self) -> int:
         return (self.held_terms or self.terms).cutoff_ms
