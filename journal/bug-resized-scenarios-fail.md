@@ -75,3 +75,4 @@ Four variants were not the case that their file describes, and were changed with
 With 64 validators its own seed still collapses to 1,488 tx/s. Its longest pause rose from 12.7 to 18.5 s, and the run now ends with 101 of 40,000 transactions uncertified and the validators not converged.
 Both are marked as intermittent, with the seed and the other bounds unchanged. **The cause is not traced.** The seed passed its marks with the fix for skipped closes alone, so the suspect is [the expiry of a bottleneck](bug-stale-bottleneck.md).
 The mark was added without a comparison of 20 seeds before and after, so it may hide a regression.
+On 0.5.0, seeds 2 and 3 also leave transactions uncertified (1 and 924, with pauses of 17.7 and 43.8 s), and seed 3 does not converge. So the failure is older than these fixes, but its rate before and after them is not measured.

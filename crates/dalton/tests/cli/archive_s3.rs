@@ -67,6 +67,8 @@ impl Fixture {
             let adjust_config = |config: &mut ArchiveConfig, _: &mut String| {
                 config.store = location.replace(server, &proxy.address.to_string()).into();
                 (config.window_ms, config.scrub_period_seconds) = (WINDOW_MS, 1);
+                // The test ends without validators, which private reads need to check a key.
+                config.read_access = Some(dalton_node::ReadAccess::Public);
             };
             layout.add_archive(adjust_config).unwrap();
             proxy
