@@ -13,7 +13,6 @@
 
 **Cost.** More results list a validator although every bid counted. A delay flags every cutoff within the lead, whatever the bid's auction, because an undecoded bid has none. A refused connection flags the cutoffs of the next 30 s.
 
-**Open.** Nothing shows a bid that is unread in a socket behind no other bid: behind its own address's other requests, or while the client thread gets no CPU time. A heartbeat of that thread would show the second,
-but would also flag every busy host that has no bid, so it was not built. A clean restart still clears the flag.
+A [later fix](bug-bids-wait-before-first-read.md) covers bids that are unread in a socket, and restarts.
 
 **The promise check** then failed one run of four. Its model kept `overloaded_validators` when a cutoff moved, whereas the ledger has always cleared it. The flag had been too rare to show that.

@@ -2,26 +2,24 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use socket2::SockRef;
-use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
-use crate::{ClientSocket, Origin, Origins, Slot, Slots, Thread};
+use crate::accept_queues::{AcceptQueues, AcceptedStream, SEPARATE_QUEUE_COUNT};
+use crate::{BidWaits, ClientSocket, Origin, Origins, Slot, Slots, Thread};
 
-const LISTEN_BACKLOG: i32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The connections beyond the limit that can be told so at one time.
 const MAX_REFUSED_COUNT: usize = 32;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// What a listener uses beyond its limit: refused connections, a new one, and its own socket.
-pub const EXTRA_DESCRIPTOR_COUNT: usize = MAX_REFUSED_COUNT + 2;
+/// What a listener uses beyond its limit: refused connections, a new one, and its own sockets.
+pub const EXTRA_DESCRIPTOR_COUNT: usize = MAX_REFUSED_COUNT + 2 + SEPARATE_QUEUE_COUNT;
 
 pub struct Listener {
-    socket: TcpListener,
-    origins: Origins,
+    queues: AcceptQueues,
+    bid_waits: BidWaits,
     slots: Slots,
     refusal_slots: Slots,
     /// An evicted connection has lost its slot, but keeps its descriptor until its task runs.
@@ -43,18 +41,17 @@ impl Listener {
         origins: Origins,
         max_connections: usize,
     ) -> io::Result<Self> {
-        SockRef::from(&socket).listen(LISTEN_BACKLOG)?;
-        socket.set_nonblocking(true)?;
         Ok(Self {
-            socket: TcpListener::from_std(socket)?,
-            origins,
+            bid_waits: origins.bid_waits.clone(),
+            queues: AcceptQueues::new(socket, origins)?,
             slots: Slots::for_connections(max_connections),
             refusal_slots: Slots::for_connections(MAX_REFUSED_COUNT),
             descriptors: Arc::new(Semaphore::new(max_connections + MAX_REFUSED_COUNT + 1)),
         })
     }
 
-    pub async fn accept_connection(&self) -> (ClientSocket, ConnectionPermit) {
+    /// Records each refused connection in [`Origins::bid_waits`].
+    pub async fn accept_connection(&mut self) -> (ClientSocket, ConnectionPermit) {
         loop {
             let descriptor = self
                 .descriptors
@@ -62,14 +59,23 @@ impl Listener {
                 .acquire_owned()
                 .await
                 .expect("the semaphore is never closed");
-            let Ok((stream, address)) = self.socket.accept().await else {
+            let Ok(AcceptedStream { stream, origin, arrived_at }) =
+                self.queues.accept_stream().await
+            else {
                 sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
-            let origin = self.origins.create_origin(address.ip(), Instant::now());
-            let Ok(socket) = ClientSocket::new(stream, &origin) else { continue };
+            let times = self.bid_waits.monitor_socket(&stream, arrived_at);
+            let Ok(socket) = times.and_then(|times| ClientSocket::new(stream, &origin, times))
+            else {
+                self.bid_waits.record_refusal(arrived_at);
+                continue;
+            };
             let slot = self.slots.acquire_slot(&origin);
             let is_refused = slot.is_none();
+            if is_refused {
+                self.bid_waits.record_refusal(arrived_at);
+            }
             if let Some(slot) = slot.or_else(|| self.refusal_slots.acquire_slot(&origin)) {
                 return (socket, ConnectionPermit { origin, is_refused, slot, descriptor });
             }

@@ -16,8 +16,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::atomic_instant::AtomicInstant;
 use crate::memory::MemoryBudget;
-use crate::{BidWaits, Thread};
+use crate::{BidWaits, InputMonitor, Thread};
 
 const FREE_DEBT: Duration = Duration::from_secs(2);
 const MAX_DEBT: Duration = Duration::from_secs(6);
@@ -133,6 +134,11 @@ pub struct Origins {
 }
 
 impl Origins {
+    /// For a validator, whose `bid_waits` must cover the input in its sockets.
+    pub fn with_monitor(monitor: Arc<InputMonitor>) -> Self {
+        Self { bid_waits: BidWaits::with_monitor(monitor), ..Self::default() }
+    }
+
     /// Returns the origin of a new connection. An IPv6 /64 prefix counts as one address.
     pub fn create_origin(&self, address: IpAddr, now: Instant) -> Origin {
         let address = match address.to_canonical() {
@@ -167,6 +173,7 @@ impl Origins {
             valid_signature_count: 0.into(),
             request_count: 0.into(),
             last_activity: connection_id.into(),
+            input_arrived_at: AtomicInstant::default(),
             eviction: CancellationToken::new(),
         }))
     }
@@ -179,6 +186,7 @@ struct Connection {
     valid_signature_count: AtomicUsize,
     request_count: AtomicUsize,
     last_activity: AtomicU64,
+    input_arrived_at: AtomicInstant,
     eviction: CancellationToken,
 }
 
@@ -203,6 +211,16 @@ impl Origin {
 
     pub fn get_address(&self) -> IpAddr {
         self.0.source.address
+    }
+
+    /// Returns a lower bound of when the bytes of the connection's last read reached its socket, or
+    /// the current time if no [`InputMonitor`] covers it.
+    pub fn get_arrival_time(&self) -> Instant {
+        self.0.input_arrived_at.load_instant().unwrap_or_else(Instant::now)
+    }
+
+    pub(crate) fn set_arrival_time(&self, arrived_at: Instant) {
+        self.0.input_arrived_at.store_instant(Some(arrived_at));
     }
 
     /// Returns whether the memory budget has evicted the connection.

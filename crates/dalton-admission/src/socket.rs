@@ -4,13 +4,14 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::input_monitor::InputTimes;
 use crate::{MemoryReservation, Origin};
 
 /// The most that TLS and HTTP each buffer in one direction.
@@ -21,6 +22,8 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
 
 pub struct ClientSocket {
     stream: TcpStream,
+    origin: Origin,
+    times: Option<Arc<InputTimes>>,
     input: UnparsedInput,
     has_yielded: bool,
     /// Positive while a write is blocked.
@@ -52,15 +55,19 @@ impl UnparsedInput {
 }
 
 impl ClientSocket {
-    pub(crate) fn new(stream: TcpStream, origin: &Origin) -> io::Result<Self> {
+    pub(crate) fn new(
+        stream: TcpStream,
+        origin: &Origin,
+        times: Option<Arc<InputTimes>>,
+    ) -> io::Result<Self> {
         let socket = SockRef::from(&stream);
         // Keeps a stalled reader's backlog in the process, where it is counted and limited.
-        #[cfg(target_os = "linux")]
         socket.set_tcp_notsent_lowat(128 << 10)?;
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
         stream.set_nodelay(true)?;
         let input = UnparsedInput(Arc::new((0, origin.reserve_memory(0)).into()));
-        Ok(Self { stream, input, has_yielded: false, output: origin.reserve_memory(0) })
+        let output = origin.reserve_memory(0);
+        Ok(Self { stream, origin: origin.clone(), times, input, has_yielded: false, output })
     }
 
     pub fn get_stream(&self) -> &TcpStream {
@@ -69,6 +76,31 @@ impl ClientSocket {
 
     pub fn get_unparsed_input(&self) -> UnparsedInput {
         self.input.clone()
+    }
+
+    /// The layers above read only when they hold no complete request. So a read ends the wait of the
+    /// earlier input, and starts that of its own.
+    fn poll_timed_read(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let Some(times) = &self.times else {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        };
+        let (arrived_at, read_at, old_length) =
+            (times.get_arrival_time(), Instant::now(), buffer.filled().len());
+        times.undecoded_since.store_instant(Some(arrived_at));
+        let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if buffer.filled().len() == old_length {
+            times.undecoded_since.store_instant(None);
+        } else {
+            self.origin.set_arrival_time(arrived_at);
+            if buffer.remaining() > 0 {
+                times.record_empty_socket(read_at);
+            }
+        }
+        poll
     }
 
     fn count_output<T>(&mut self, poll: Poll<T>) -> Poll<T> {
@@ -90,7 +122,7 @@ impl AsyncRead for ClientSocket {
             return Poll::Pending;
         }
         let old_length = buffer.filled().len();
-        let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let poll = self.poll_timed_read(context, buffer);
         self.input.add_bytes(buffer.filled().len() - old_length);
         poll
     }

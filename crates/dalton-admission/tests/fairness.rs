@@ -86,6 +86,16 @@ fn no_address_takes_a_whole_budget() {
     assert!(budget.reserve_amount(&first, 50).is_some());
 }
 
+#[test]
+fn an_address_gets_its_part_of_a_budget_that_others_have_filled() {
+    let (budget, mut reservations) = (SharedBudget::new(1024), Vec::new());
+    for origin in (1..32).map(create_origin) {
+        reservations.extend(std::iter::from_fn(|| budget.reserve_amount(&origin, 1)));
+    }
+    assert!(budget.reserve_amount(&create_origin(32), 17).is_none());
+    assert!(budget.reserve_amount(&create_origin(32), 16).is_some());
+}
+
 /// Fills the slots with holders, each an address and whether it has a request. Returns the index
 /// of the holder that a newcomer from address 1 evicts, or `None` if the newcomer is refused.
 async fn find_evicted_index(

@@ -57,13 +57,19 @@ impl Gateway {
         let summary = summarize_requests(frames, is_submission).await;
         let (expected_count, has_bid) =
             summary.inspect_err(|_| self.penalize_request(frames.len()))?;
+        if !has_bid {
+            self.end_bid_wait();
+        }
         let admission =
             self.admit_submission(if is_submission { frames.len() } else { 0 }, has_bid).await;
-        let guards = (request_guard, self.report_refused_bid(admission, has_bid).await?);
+        let guards = (request_guard, self.report_refused_bid(admission, has_bid)?);
         // The pipe holds all frames, so that the write never waits for the host.
-        let (mut stream, host_stream) =
+        let (mut stream, mut host_stream) =
             Pipe::create_pair(&self.origin, frames.len().max(4 * CHUNK_BYTES));
         stream.write_all(frames).await.map_err(ProtocolError::from)?;
+        let start_wait =
+            || self.config.origins.bid_waits.start_wait(self.origin.get_arrival_time());
+        host_stream.bid_wait = has_bid.then(start_wait);
         let request = (
             GatewayRequest::Connection { stream: host_stream, login: self.login },
             self.origin.clone(),

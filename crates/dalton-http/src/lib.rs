@@ -60,8 +60,6 @@ pub enum GatewayRequest {
         login: Option<Login>,
         reply_sender: oneshot::Sender<Result<CountedReply, QueryError>>,
     },
-    /// The gateway has refused a body with a bid for overload, without parsing it.
-    BidRefused,
     /// The host must serve the client protocol on it.
     Connection { stream: Pipe, login: Option<Login> },
 }
@@ -87,7 +85,7 @@ struct Gateway {
     requests: mpsc::Sender<(GatewayRequest, Origin)>,
     origin: Origin,
     login: Option<Login>,
-    /// Set in the copy for a request whose body has a bid.
+    /// Set in the copy for a request whose body may have a bid.
     bid_wait: Option<Arc<dalton_admission::BidWait>>,
     memory: Arc<MemoryBudget>,
     worker: Handle,

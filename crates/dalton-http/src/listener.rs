@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::extract::Request;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use axum::{Extension, Router};
@@ -51,7 +51,7 @@ impl GatewayServer {
         worker: Handle,
     ) -> io::Result<()> {
         let max_connections = self.config.max_connections;
-        let listener = Listener::new(listener, self.config.origins.clone(), max_connections)?;
+        let mut listener = Listener::new(listener, self.config.origins.clone(), max_connections)?;
         let router = endpoints::create_routes().create_router();
         let router = router.layer(from_fn(authenticate_request)).layer(from_fn(serve_request));
         // This builds each route once, instead of for every request.
@@ -73,12 +73,7 @@ impl GatewayServer {
                 worker: worker.clone(),
             });
             let router = if permit.is_refused { &refusing_router } else { &router }.clone();
-            let is_refused = permit.is_refused;
             tokio::spawn(permit.run_connection(Thread::Http, async move {
-                if is_refused {
-                    // It may carry a bid. The receiver is gone only while the host stops.
-                    let _ = gateway.send_request(crate::GatewayRequest::BidRefused).await;
-                }
                 if let Err(error) = gateway.serve_connection(stream, router).await {
                     tracing::debug!(%error, "an HTTP connection failed");
                 }
@@ -133,7 +128,9 @@ async fn serve_requests(
 ) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(gateway.clone());
+        let is_post = request.method() == Method::POST;
+        let gateway = if is_post { gateway.start_bid_wait() } else { gateway.clone() };
+        request.extensions_mut().insert(gateway);
         input.reset_count();
         let input = input.clone();
         router.call(request.map(|body| {
@@ -165,6 +162,7 @@ async fn serve_request(
     origin.record_activity();
     origin.yield_thread(Resource::HttpThread).await;
     let mut response = next.run(request).await;
+    gateway.end_bid_wait();
     if response.status() == StatusCode::BAD_REQUEST {
         gateway.penalize_request(0);
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
-use dalton_admission::{MemoryReservation, Origin};
+use dalton_admission::{BidWait, MemoryReservation, Origin};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 
@@ -23,6 +23,8 @@ pub struct Pipe {
     stream: DuplexStream,
     input: Arc<Backlog>,
     output: Arc<Backlog>,
+    /// Ends when a read finds no input, and so the host has decoded all.
+    pub(crate) bid_wait: Option<BidWait>,
 }
 
 impl Pipe {
@@ -32,8 +34,9 @@ impl Pipe {
             let memory = origin.reserve_memory(0).into();
             Arc::new(Backlog { written_bytes: 0.into(), read_bytes: 0.into(), memory })
         });
-        let first = Self { stream: first, input: input.clone(), output: output.clone() };
-        (first, Self { stream: second, input: output, output: input })
+        let first =
+            Self { stream: first, input: input.clone(), output: output.clone(), bid_wait: None };
+        (first, Self { stream: second, input: output, output: input, bid_wait: None })
     }
 }
 
@@ -43,6 +46,9 @@ impl AsyncRead for Pipe {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if self.input.read_bytes.load(Relaxed) == self.input.written_bytes.load(Relaxed) {
+            self.bid_wait = None;
+        }
         let old_length = buffer.filled().len();
         let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.input.read_bytes.fetch_add(buffer.filled().len() - old_length, Relaxed);

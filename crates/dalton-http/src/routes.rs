@@ -14,7 +14,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use dalton_admission::{Penalty, Resource, Thread};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -92,13 +92,15 @@ impl Routes {
             let RequestBody { bytes, _reservation, has_bid } =
                 gateway.read_body(body, MAX_BODY_BYTES).await?;
             let _request = gateway.origin.start_request();
-            let gateway = if has_bid { gateway.start_bid_wait() } else { gateway };
+            if !has_bid {
+                gateway.end_bid_wait();
+            }
             if query.is_some() {
                 let message = "a POST has no query parameters; its options are fields of the body";
                 return Err(ErrorCode::InvalidRequest.with_message(message));
             }
             let admission = gateway.admit_submission(bytes.len(), has_bid).await;
-            let _permit = gateway.report_refused_bid(admission, has_bid).await?;
+            let _permit = gateway.report_refused_bid(admission, has_bid)?;
             if bytes.len() <= MAX_SMALL_BODY_BYTES {
                 gateway.origin.yield_thread(Resource::SmallBodyParser).await;
                 let output = handle(gateway.clone(), gateway.parse_or_penalize(bytes)?).await?;
@@ -214,22 +216,25 @@ impl Gateway {
         self.admit_body(resource, body_bytes).await
     }
 
-    /// Returns a copy for one request, whose bids count as waiting until the host has answered all.
-    fn start_bid_wait(&self) -> Arc<Self> {
-        let wait = self.config.origins.bid_waits.start_wait(Instant::now().into_std());
+    /// Returns a copy for one request, which counts as a waiting bid until it is known to have none, or
+    /// until the host has answered all.
+    pub(crate) fn start_bid_wait(&self) -> Arc<Self> {
+        let wait = self.config.origins.bid_waits.start_wait(self.origin.get_arrival_time());
         Arc::new(Self { bid_wait: Some(Arc::new(wait)), ..self.clone() })
     }
 
+    pub(crate) fn end_bid_wait(&self) {
+        self.bid_wait.iter().for_each(|wait| wait.end_wait());
+    }
+
     /// Returns `admission`, after telling the host if it refuses a bid.
-    pub(crate) async fn report_refused_bid<T>(
+    pub(crate) fn report_refused_bid<T>(
         &self,
         admission: Result<T, ApiError>,
         has_bid: bool,
     ) -> Result<T, ApiError> {
         if has_bid && admission.is_err() {
-            // The receiver is gone only while the host stops.
-            let _ =
-                self.requests.send((crate::GatewayRequest::BidRefused, self.origin.clone())).await;
+            self.config.origins.bid_waits.record_refusal(self.origin.get_arrival_time());
         }
         admission
     }
@@ -283,13 +288,22 @@ impl Gateway {
         // Capped, so that a few slow uploads cannot block the others of their address.
         let admitted_bytes =
             body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_SMALL_BODY_BYTES as u64);
-        let mut chunks =
-            pin!(body.into_data_stream().enumerate().then(|(index, chunk)| async move {
-                if index > 0 {
-                    self.origin.yield_thread(Resource::HttpThread).await;
-                }
-                chunk
-            }));
+        let mut data = body.into_data_stream();
+        // The wait for the rest of the body is the client's, and not a delay.
+        let data = stream::poll_fn(|context| {
+            let poll = data.poll_next_unpin(context);
+            match &self.bid_wait {
+                Some(wait) if poll.is_ready() => wait.resume_wait(self.origin.get_arrival_time()),
+                _ => self.end_bid_wait(),
+            }
+            poll
+        });
+        let mut chunks = pin!(data.enumerate().then(|(index, chunk)| async move {
+            if index > 0 {
+                self.origin.yield_thread(Resource::HttpThread).await;
+            }
+            chunk
+        }));
         let read_chunks = async {
             check_size(announced_bytes as usize)?;
             let _read_permit =
@@ -303,8 +317,7 @@ impl Gateway {
                 drop(permit);
                 bytes.extend_from_slice(&chunk);
                 has_bid = has_bid || contains_bid(&bytes, bytes.len() - chunk.len());
-                permit =
-                    self.report_refused_bid(self.memory.reserve_bytes(&bytes), has_bid).await?;
+                permit = self.report_refused_bid(self.memory.reserve_bytes(&bytes), has_bid)?;
             }
             Ok(RequestBody { bytes, _reservation: permit, has_bid })
         };

@@ -1,10 +1,13 @@
 //! Submissions to a gateway whose host answers nothing.
 
 use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use dalton_admission::Origins;
+use dalton_admission::{InputMonitor, Origins};
 use dalton_client::SharedConfigurations;
-use dalton_http::{GatewayConfig, GatewayRequests, GatewayServer};
+use dalton_client_protocol::{HTTP_SUBMISSION_PATH, Hello, Request, encode_frame};
+use dalton_http::{GatewayConfig, GatewayRequest, GatewayRequests, GatewayServer};
 use dalton_types::testing::TestChain;
 use dalton_types::{AuctionId, Operation, Timestamp, ValidatorIndex};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
@@ -184,5 +187,87 @@ async fn only_a_body_with_a_bid_counts_as_waiting_while_the_host_has_not_read_it
             }
         };
         tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_end).await.unwrap();
+    }
+}
+
+/// Returns whether input that arrived before `time` still counts as a waiting bid.
+fn has_wait_since(monitor: &InputMonitor, origins: &Origins, time: Instant) -> bool {
+    monitor.sample_sockets();
+    origins.bid_waits.find_first_start().is_some_and(|started_at| started_at < time)
+}
+
+async fn wait_until_input_is_decoded(monitor: &InputMonitor, origins: &Origins) {
+    let time = Instant::now();
+    while has_wait_since(monitor, origins, time) {
+        assert!(time.elapsed() < Duration::from_secs(8), "decoded input still counts as waiting");
+        tokio::task::yield_now().await;
+    }
+}
+
+#[tokio::test]
+async fn a_bid_counts_as_waiting_at_every_step_from_the_accept_queue_to_the_host() {
+    let chain = TestChain::new(&[1], 2);
+    let bid =
+        Operation::Bid { auction_id: AuctionId::ZERO, bid_id: 0, version: 0, payload: vec![0] };
+    let transaction = dalton_types::encode(&chain.sign_operation(0, Timestamp(1), bid));
+    let json = serde_json::json!({ "transaction": hex::encode(&transaction) }).to_string();
+    let frames = [
+        encode_frame(&Hello::new(chain.context.chain_id, ValidatorIndex(0))),
+        encode_frame(&Request::Submit { request_id: 0, transaction: transaction.into() }),
+    ];
+    for (path, body) in
+        [("/v1/transactions", json.into_bytes()), (HTTP_SUBMISSION_PATH, frames.concat())]
+    {
+        let monitor = Arc::new(InputMonitor::new().unwrap());
+        let origins = Origins::with_monitor(monitor.clone());
+        let (address, mut requests) = start_gateway(&chain, &origins);
+        tokio::task::yield_now().await;
+        let head = format!("POST {path} HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len());
+        // Blocking calls, so that the gateway cannot run meanwhile.
+        let send_request = |_| {
+            let mut stream = std::net::TcpStream::connect(address).unwrap();
+            std::io::Write::write_all(&mut stream, &[head.as_bytes(), &body].concat()).unwrap();
+            stream
+        };
+        let streams: Vec<_> = (0..100).map(send_request).collect();
+        let (sent_at, mut pipes) = (Instant::now(), Vec::new());
+        while pipes.len() < streams.len() {
+            assert!(has_wait_since(&monitor, &origins, sent_at), "{path}: {}", pipes.len());
+            tokio::task::yield_now().await;
+            if let Ok((GatewayRequest::Connection { stream, .. }, origin)) = requests.try_recv() {
+                assert!(origin.get_arrival_time() < sent_at);
+                pipes.push(stream);
+            }
+        }
+        assert!(has_wait_since(&monitor, &origins, sent_at), "{path}: the host has read nothing");
+        if path == HTTP_SUBMISSION_PATH {
+            for pipe in &mut pipes {
+                pipe.read_exact(&mut vec![0; body.len()]).await.unwrap();
+                assert!(futures_util::FutureExt::now_or_never(pipe.read_u8()).is_none());
+            }
+        } else {
+            pipes.clear();
+        }
+        wait_until_input_is_decoded(&monitor, &origins).await;
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_waits_for_its_client_or_for_a_reply_is_no_waiting_bid() {
+    let monitor = Arc::new(InputMonitor::new().unwrap());
+    let origins = Origins::with_monitor(monitor.clone());
+    let (address, _requests) = start_gateway(&TestChain::new(&[1], 0), &origins);
+    let mut streams = Vec::new();
+    for input in [
+        "",
+        "POST /v1/transactions HT",
+        "POST /v1/transactions HTTP/1.1\r\nContent-Length: 100\r\n\r\n{",
+        "GET /v1/status HTTP/1.1\r\n\r\n",
+        "GET /v1/stream?first_height=1 HTTP/1.0\r\nConnection: close\r\n\r\n",
+    ] {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(input.as_bytes()).await.unwrap();
+        streams.push(stream);
+        wait_until_input_is_decoded(&monitor, &origins).await;
     }
 }

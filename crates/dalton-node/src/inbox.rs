@@ -88,6 +88,12 @@ impl State {
             || self.undecoded_bids.find_first_start().is_some_and(is_delayed)
     }
 
+    fn add_refused_bid(&mut self, auction_id: Option<AuctionId>, received_at: Instant) {
+        let auction_id = auction_id.filter(|_| self.refused_bids.len() < MAX_REFUSED_AUCTIONS);
+        let first_at = self.refused_bids.entry(auction_id).or_insert(received_at);
+        *first_at = received_at.min(*first_at);
+    }
+
     fn push_event(&mut self, event: QueuedEvent) {
         if let Some(key) = find_backlog_key(&event.0) {
             let max_count = if key.is_relay_or_repair {
@@ -109,6 +115,9 @@ impl State {
         self.queues.events.extend(
             self.link_statuses.take().map(|statuses| (Event::LinkStatuses(statuses), None)),
         );
+        if let Some(received_at) = self.undecoded_bids.take_first_refusal() {
+            self.add_refused_bid(None, received_at);
+        }
         // They must precede a queued close.
         for (auction_id, received_at) in std::mem::take(&mut self.refused_bids) {
             let event = Event::BidRefused { auction_id, age: received_at.elapsed() };
@@ -199,10 +208,8 @@ impl Inbox {
 
     /// Reports a refused bid for the cutoff vote. `auction_id` is `None` if it was not decoded.
     pub fn push_refused_bid(&self, auction_id: Option<AuctionId>, received_at: Instant) {
-        self.0.update_and_wake_if(|State { refused_bids, .. }| {
-            let auction_id = auction_id.filter(|_| refused_bids.len() < MAX_REFUSED_AUCTIONS);
-            let first_at = refused_bids.entry(auction_id).or_insert(received_at);
-            *first_at = received_at.min(*first_at);
+        self.0.update_and_wake_if(|state| {
+            state.add_refused_bid(auction_id, received_at);
             false
         });
     }

@@ -216,6 +216,10 @@ impl Node {
         };
         sync_inbox.start_thread(&mut threads, clock.clone(), height, host)?;
 
+        if height.0 > 0 {
+            // The stopped node refused connections, and the last process's refusals and delays are lost.
+            inbox.push_refused_bid(None, std::time::Instant::now());
+        }
         let recent_blocks = RecentBlocks::new(height);
         let (admission_results, admission_result_receiver) = tokio::sync::mpsc::unbounded_channel();
         let (allowance, flush_deadline) = (Allowance::default(), FlushDeadline::default());
@@ -225,7 +229,7 @@ impl Node {
             configurations: membership.configurations.clone(),
             limits: config.limits.clone(),
             max_connections: connection_limits.client_count,
-            origins: Default::default(),
+            origins: crate::admission::start_input_monitor(&mut threads)?,
             prunable_ranges: prunable_ranges.clone(),
             access: AccessConfig::new(
                 config.read_access,

@@ -72,7 +72,7 @@ pub fn start_operator_port(
 }
 
 /// No connection is marked as having a request, so a new one always displaces an old one.
-async fn accept_connections(node: Arc<impl MonitoredNode>, listener: Listener) {
+async fn accept_connections(node: Arc<impl MonitoredNode>, mut listener: Listener) {
     loop {
         let (stream, permit) = listener.accept_connection().await;
         tokio::spawn(permit.run_connection(Thread::Http, serve_connection(node.clone(), stream)));

@@ -213,8 +213,8 @@ impl Progress {
                 biased;
                 response = reader.read_response() => {
                     self.handle_response(response?).ok_or_else(describe_unexpected_response)?;
-                    if let (0, Some(bid_wait)) = (self.unanswered_count, &gateway.bid_wait) {
-                        bid_wait.end_wait();
+                    if self.unanswered_count == 0 {
+                        gateway.end_bid_wait();
                     }
                 }
                 () = &mut wait_timer, if is_waiting => is_waiting = false,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use dalton_admission::{Origin, QueueItem};
+use dalton_admission::{INPUT_SAMPLE_INTERVAL, InputMonitor, Origin, Origins, QueueItem};
 use dalton_client_protocol::RequestId;
 use dalton_types::{Application, ChainContext, Height, Refusal, Transaction, TransactionId};
 use dalton_validator::Validator;
@@ -18,8 +18,9 @@ use self::queue::Queue;
 pub use self::queue::VerifiedQueue;
 use self::verifier::Verifier;
 use crate::NodeError;
+use crate::error::describe_system_error;
 use crate::inbox::Inbox;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Mailbox, Poll};
 use crate::threads::{ThreadGroup, ThreadPriority};
 
 /// The bounds on the time between groups, unless one is full or holds a bid. Larger groups need
@@ -123,6 +124,30 @@ pub enum AdmissionResult {
 
 /// Carries at most one item per queued submission.
 pub type AdmissionResultSender = mpsc::UnboundedSender<(SubmissionContext, AdmissionResult)>;
+
+/// Returns the origins of a validator's client ports, whose sockets the new thread samples.
+pub fn start_input_monitor(threads: &mut ThreadGroup) -> Result<Origins, NodeError> {
+    let monitor =
+        InputMonitor::new().map_err(describe_system_error("monitor the client sockets"))?;
+    let (monitor, stop_mailbox) = (Arc::new(monitor), threads.create_mailbox::<()>());
+    let origins = Origins::with_monitor(monitor.clone());
+    threads.spawn_thread("input-monitor", ThreadPriority::Normal, move || {
+        let wait_until = |deadline| {
+            stop_mailbox.wait_for_work(|()| {
+                if Instant::now() < deadline {
+                    Poll::Pending(Some(deadline))
+                } else {
+                    Poll::Ready(())
+                }
+            })
+        };
+        while wait_until(Instant::now() + INPUT_SAMPLE_INTERVAL).is_some() {
+            monitor.sample_sockets();
+        }
+        Ok(())
+    })?;
+    Ok(origins)
+}
 
 pub struct Admission {
     mailbox: Arc<Mailbox<Queue>>,

@@ -5,9 +5,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use dalton_admission::{
-    BidWait, DECODED_SIZE_FACTOR, MemoryReservation, Origin, Resource, Slots, Thread,
-};
+use dalton_admission::{DECODED_SIZE_FACTOR, MemoryReservation, Origin, Resource, Slots, Thread};
 use dalton_client_protocol::{
     Clearance, Login, MAX_PENDING_QUERIES, QueryError, Reply, RequestId, Response, append_frame,
     encode_frame,
@@ -35,8 +33,6 @@ pub struct Connection {
     /// For a stream of the HTTP gateway, that of its HTTP connection.
     pub origin: Origin,
     pub has_stream: Cell<bool>,
-    /// Set by a decoded bid. The reader keeps it until the input is drained, as more may be unread.
-    pub(super) bid_wait: RefCell<Option<BidWait>>,
     pub(super) login: Cell<Option<Login>>,
     /// That of `login`, valid while the last committed height is this one.
     pub(super) clearance: Cell<Option<(Height, Clearance)>>,
@@ -85,7 +81,6 @@ impl Connection {
             origin,
             awaited_count: Default::default(),
             has_stream: Default::default(),
-            bid_wait: Default::default(),
             login: Default::default(),
             clearance: Default::default(),
             expired_submissions: Default::default(),

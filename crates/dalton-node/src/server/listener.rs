@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -13,10 +12,9 @@ use dalton_client_protocol::{
 };
 use dalton_http::{CountedReply, GatewayRequest, GatewayRequests};
 use dalton_types::{AuctionId, PublicKey};
-use futures_util::future::poll_immediate;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
-use tokio::task::{spawn_local, unconstrained};
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use super::Server;
@@ -81,9 +79,6 @@ pub trait Service: Sized + 'static {
         requests: impl Iterator<Item = Result<Request, ProtocolError>>,
     ) -> Result<usize, ProtocolError>;
 
-    /// See [`GatewayRequest::BidRefused`].
-    fn report_refused_bid(&self) {}
-
     fn start_query(
         self: &Rc<Self>,
         connection: &Rc<Connection>,
@@ -129,16 +124,13 @@ pub trait Service: Sized + 'static {
         }
     }
 
-    async fn accept_connections(self: Rc<Self>, listener: Listener, max_connections: usize) {
+    async fn accept_connections(self: Rc<Self>, mut listener: Listener, max_connections: usize) {
         let mut throttle = LogThrottle::default();
         loop {
             let (stream, permit) = listener.accept_connection().await;
             let refusal = permit
                 .is_refused
                 .then(|| format!("the limit of {max_connections} connections is reached"));
-            if permit.is_refused {
-                self.report_refused_bid();
-            }
             if let Some(reason) = &refusal
                 && let Some(connection_count) = throttle.record_occurrence()
             {
@@ -153,10 +145,6 @@ pub trait Service: Sized + 'static {
     async fn serve_gateway(self: Rc<Self>, mut requests: GatewayRequests) {
         while let Some((request, origin)) = requests.recv().await {
             match request {
-                GatewayRequest::BidRefused => {
-                    self.report_refused_bid();
-                    continue;
-                }
                 GatewayRequest::Connection { stream, login } => {
                     let channel = Channel::Http(login);
                     let task =
@@ -310,21 +298,11 @@ pub trait Service: Sized + 'static {
         };
         handshake?;
         let (mut turn_request_count, mut buffer_memory) = (0, connection.origin.reserve_memory(0));
-        let mut bid_wait = None;
         loop {
+            let first_request =
+                frames.read_counted_frame(|size_bytes| buffer_memory.set_size(size_bytes)).await?;
+            // After the read, which shows that the earlier input is decoded.
             connection.wait_for_output_space().await;
-            let first_request = {
-                let mut read = pin!(
-                    frames.read_counted_frame(|size_bytes| buffer_memory.set_size(size_bytes))
-                );
-                match unconstrained(poll_immediate(&mut read)).await {
-                    Some(result) => result?,
-                    None => {
-                        bid_wait = None;
-                        read.await?
-                    }
-                }
-            };
             socket_input.iter().for_each(UnparsedInput::release_memory);
             connection.origin.wait_until_resumed().await;
             if !matches!(first_request, Request::Submit { .. } | Request::SubmitAcknowledged { .. })
@@ -336,7 +314,6 @@ pub trait Service: Sized + 'static {
             let requests =
                 requests.map(|request| self.admit_request(connection, channel, request?));
             let result = self.handle_requests(connection, requests.take(MAX_REQUESTS_PER_TURN));
-            bid_wait = bid_wait.or(connection.bid_wait.take());
             turn_request_count += result?.max(MIN_REQUESTS_PER_READ);
             if turn_request_count >= MAX_REQUESTS_PER_TURN {
                 turn_request_count = 0;
@@ -347,10 +324,6 @@ pub trait Service: Sized + 'static {
 }
 
 impl Service for Server {
-    fn report_refused_bid(&self) {
-        self.backend.inbox.push_refused_bid(None, std::time::Instant::now());
-    }
-
     async fn answer_query(
         &self,
         connection: &Connection,

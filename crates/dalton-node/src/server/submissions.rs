@@ -152,10 +152,8 @@ impl Server {
                 origin
                     .add_penalty(Penalty::MalformedRequest { size_bytes: bytes.len() }, received_at)
             })?;
-        if transaction.get_body().operation.is_bid() {
-            let start_wait = || self.backend.origins.bid_waits.start_wait(received_at);
-            connection.bid_wait.borrow_mut().get_or_insert_with(start_wait);
-        }
+        let is_bid = transaction.get_body().operation.is_bid();
+        let received_at = if is_bid { origin.get_arrival_time() } else { received_at };
         // Bids and controls have twice the limit, so that transfers cannot crowd them out.
         let limit_factor = if transaction.get_body().operation.has_priority() { 2 } else { 1 };
         let max_waiter_count = limit_factor * self.backend.limits.max_pending_submissions as usize;

@@ -7,12 +7,15 @@ use dalton_client::protocol::{
 };
 use dalton_types::{
     AuctionId, Capacity, CloseStatus, Height, Operation, Refusal, Transaction, ValidatorIndex,
+    ValidatorMask,
 };
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::harness::{
     Cluster, commit_transaction, encode_submission, get_unix_time_ms, wait_until,
 };
+use crate::http_client::encode_hex;
 
 /// Sends transfers, bids in an unknown auction and then a real bid in one write. Checks that each
 /// gets exactly one outcome, that the real bid is certified, and that only some others are.
@@ -176,6 +179,74 @@ async fn a_bid_beyond_the_rate_limit_of_its_account_flags_only_its_own_cutoff() 
     cluster.configs[0].limits.max_account_transactions_per_second = 50;
     cluster.start_nodes(0..1).await;
     check_overload_flag(&cluster).await;
+}
+
+/// Calls `disturb` before each of a series of cutoffs, until one has a cutoff vote. Returns its flags.
+async fn find_overloaded_validators<T>(
+    cluster: &mut Cluster,
+    mut disturb: impl AsyncFnMut(&mut Cluster, Transaction) -> T,
+) -> Option<ValidatorMask> {
+    loop {
+        let open_ms = get_unix_time_ms();
+        let (cutoff_ms, expiry_ms) = (open_ms.add_ms(5000), open_ms.add_ms(60_000));
+        let operation = Operation::AnnounceAuction { open_ms, cutoff_ms };
+        let announcement = cluster.chain.sign_operation(0, expiry_ms, operation);
+        let auction_id = AuctionId::from(announcement.get_id());
+        commit_transaction(&cluster.create_client(), announcement).await;
+        let bid = Operation::Bid { auction_id, bid_id: 0, version: 1, payload: vec![7] };
+        let bid = cluster.chain.sign_operation(1, expiry_ms, bid);
+        let _disturbance = disturb(cluster, bid).await;
+        let is_timely = get_unix_time_ms().add_ms(250) <= cutoff_ms;
+        let (client, mut summary) = (cluster.create_client(), None);
+        wait_until(async || {
+            summary = client.get_auction(auction_id).await.unwrap().value;
+            summary.is_none_or(|it| it.closing.is_some())
+        })
+        .await;
+        // A busy host can miss the close, and then no vote carries the flag.
+        if let Some(summary) =
+            summary.filter(|it| is_timely && it.close_status != Some(CloseStatus::Missed))
+        {
+            return summary.overloaded_validators;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_bid_that_is_unread_at_its_cutoff_flags_it() {
+    let mut cluster = Cluster::start_with_http(1, |_| {}).await;
+    let send_behind_uploads = async |cluster: &mut Cluster, bid| {
+        let send_request = async |body_bytes: usize, body: &str| {
+            let mut socket = TcpStream::connect(cluster.get_http_address(0)).await.unwrap();
+            let headers = format!("Expect: 100-continue\r\nContent-Length: {body_bytes}");
+            let request = format!("POST /v1/transactions HTTP/1.1\r\n{headers}\r\n\r\n{body}");
+            socket.write_all(request.as_bytes()).await.unwrap();
+            socket
+        };
+        // The gateway reads at most 256 large bodies of one address, and these never arrive.
+        let mut sockets = Vec::new();
+        for _ in 0..256 {
+            let mut socket = send_request(1 << 20, "").await;
+            socket.read_exact(&mut [0; 12]).await.unwrap();
+            sockets.push(socket);
+        }
+        let body =
+            format!("{:4096}", serde_json::json!({ "transaction": encode_hex(&bid) }).to_string());
+        (send_request(body.len(), &body).await, sockets)
+    };
+    let flags = find_overloaded_validators(&mut cluster, send_behind_uploads).await;
+    assert_eq!(flags, Some(ValidatorIndex(0).into()));
+}
+
+#[tokio::test]
+async fn a_restart_flags_the_next_cutoffs() {
+    let mut cluster = Cluster::start(1).await;
+    let restart_node = async |cluster: &mut Cluster, _| {
+        cluster.stop_node(0);
+        cluster.start_nodes(0..1).await;
+    };
+    let flags = find_overloaded_validators(&mut cluster, restart_node).await;
+    assert_eq!(flags, Some(ValidatorIndex(0).into()));
 }
 
 #[tokio::test]
