@@ -107,6 +107,7 @@ impl Query {
             Self::State { query, .. } => match query {
                 StateQuery::SealedAuction(_)
                 | StateQuery::SealedAuctions { .. }
+                | StateQuery::HeldCutoffs
                 | StateQuery::MoneySupply
                 | StateQuery::Upgrade => Requirement::Public,
                 StateQuery::Loan(_) => Requirement::AnyAccount,

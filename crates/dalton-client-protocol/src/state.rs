@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AccountProfile, AuctionId, BookedBalance, Loan, LoanId, MoneySupply, OpenBid, PublicKey,
-    SealedAuction, Timestamp, UpgradeState,
+    AccountProfile, AuctionId, BookedBalance, CutoffHold, Loan, LoanId, MoneySupply, OpenBid,
+    PublicKey, SealedAuction, Timestamp, UpgradeState,
 };
 use serde::Serialize;
 
@@ -51,6 +51,8 @@ pub enum StateQuery {
     Upgrade,
     /// The answer is `None` for the few blocks of a settlement or a collection of the account.
     BookedBalance(PublicKey),
+    /// All of them, without pages. Validators before release 0.6.0 cannot decode it.
+    HeldCutoffs,
 }
 
 /// A query for one id is answered by a list of at most one element.
@@ -65,4 +67,5 @@ pub enum StateAnswer {
     MoneySupply(MoneySupply),
     Upgrade(UpgradeState),
     BookedBalance(Option<BookedBalance>),
+    HeldCutoffs(Vec<CutoffHold>),
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use dalton_sealing::{BidSealer, SealingError};
 use dalton_types::{
-    AuctionId, BidContent, BidSigner, ChainId, Height, Loan, LoanId, OpenBid, Operation, PublicKey,
-    SealedAuction,
+    AuctionId, BidContent, BidSigner, ChainId, CutoffHold, Height, Loan, LoanId, OpenBid,
+    Operation, PublicKey, RulesVersion, SealedAuction,
 };
 use tokio::time::Instant;
 
@@ -112,6 +112,19 @@ impl Client {
             auctions.extend(page);
         }
         Ok(auctions)
+    }
+
+    /// Returns the open auctions whose cutoffs a halt will move. Before rules version 5 it returns none,
+    /// because a validator may run a release without this query.
+    pub async fn list_cutoff_holds(&self) -> Result<Vec<CutoffHold>, LookupError> {
+        if self.get_block(None, false).await?.time_votes.rules_version < RulesVersion::V5 {
+            return Ok(Vec::new());
+        }
+        let page = self.query_state(StateQuery::HeldCutoffs, |answer| match answer {
+            StateAnswer::HeldCutoffs(holds) => Some(holds),
+            _ => None,
+        });
+        Ok(page.await?.items)
     }
 
     /// Returns one page of [`Self::list_all_sealed_auctions`]. An auction whose cutoff moves

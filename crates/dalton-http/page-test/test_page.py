@@ -1,4 +1,4 @@
-"""The web page in Chromium, served by a running testnet."""
+"""The web page in Chromium, served by a running testnet with private reads."""
 
 import json
 import os
@@ -8,13 +8,14 @@ import signal
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
+from playwright.sync_api import Browser, Error, Locator, Page, Route, expect, sync_playwright
 
 TARGET_DIRECTORY = Path(__file__).resolve().parents[3] / "target"
 SCREENSHOT_DIRECTORY = TARGET_DIRECTORY / "page-test" / "screenshots"
@@ -37,7 +38,7 @@ class Cluster:
         process = subprocess.run(
             [str(TARGET_DIRECTORY / "debug" / "dalton"), *command.split(), *arguments, "--json"],
             cwd=self.directory,
-            env={"DALTON_GENESIS": "testnet/genesis.json"},
+            env={"DALTON_GENESIS": "testnet/genesis.json", "DALTON_READ_ACCESS": "private"},
             capture_output=True,
             text=True,
             timeout=TIMEOUT_S,
@@ -50,17 +51,30 @@ class Cluster:
         command = f"auction create --key testnet/operator.key {terms} --cutoff {cutoff}"
         return str(self.run_command(command)["auction_id"])
 
+    def create_token(self, name: str) -> str:
+        return str(self.run_command(f"token --key testnet/{name}.key --validator 0")["token"])
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    cluster = Cluster(tmp_path_factory.mktemp("cluster"))
-    (cluster.directory / "topology.csv").write_text(TOPOLOGY)
+    def get_process_id(self, index: int) -> int:
+        return int(next(self.directory.glob(f"testnet/validator-{index}/*pid")).read_text())
+
+
+@contextmanager
+def start_cluster(directory: Path, options: str) -> Iterator[Cluster]:
+    cluster = Cluster(directory)
     try:
-        command = "testnet start --topology topology.csv --clock-offset-ms 0,4,-3,300"
-        cluster.url = cluster.run_command(command)["validators"][0]["http_url"]
+        cluster.url = cluster.run_command(f"testnet start {options}")["validators"][0]["http_url"]
         yield cluster
     finally:
         cluster.run_command("testnet stop")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    directory = tmp_path_factory.mktemp("cluster")
+    (directory / "topology.csv").write_text(TOPOLOGY)
+    options = "--topology topology.csv --clock-offset-ms 0,4,-3,300"
+    with start_cluster(directory, options) as cluster:
+        yield cluster
 
 
 @pytest.fixture(scope="module")
@@ -148,6 +162,7 @@ def test_clocks_and_penalties_are_grouped_by_region(page: Page) -> None:
 
 
 def test_lookup_shows_a_memo_as_text(page: Page, cluster: Cluster) -> None:
+    enter_token(page, cluster, "bob")
     look_up_transaction(page, "<b>abc</b>")
     expect(page.locator("#lookup")).to_contain_text("80 hexadecimal digits")
     for expiry, status in [("f" * 16, "Not found yet"), ("0" * 16, "Not found")]:
@@ -169,6 +184,7 @@ def test_lookup_shows_a_memo_as_text(page: Page, cluster: Cluster) -> None:
 def test_mistyped_id_does_not_read_as_a_failed_payment(page: Page, cluster: Cluster) -> None:
     command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
     transaction_id = cluster.run_command(command)["transaction_id"]
+    enter_token(page, cluster, "bob")
     # The first nonzero digit is the most significant one of the expiry.
     look_up_transaction(page, re.sub("[1-9a-f]", "0", transaction_id, count=1))
     expect(page.locator("#lookup h2")).to_have_text("Not found")
@@ -187,6 +203,7 @@ def test_policy_forbids_html_from_strings(browser: Browser, cluster: Cluster) ->
 
 
 def test_auction_shows_its_cutoff_and_then_its_demand(page: Page, cluster: Cluster) -> None:
+    enter_token(page, cluster, "operator")
     cluster.create_auction("+1h")
     expect(page.locator("#countdown")).to_have_text(re.compile(r"^00:5\d:\d\d$"))
     expect(page.locator("#auction")).to_contain_text("Bids are sealed")
@@ -206,11 +223,12 @@ def test_auction_shows_its_cutoff_and_then_its_demand(page: Page, cluster: Clust
 
     # The answers behind the page verify as certificate files.
     bidder = json.loads((cluster.directory / "testnet/bob.key").read_text())["public_key"]
+    headers = {"Dalton-Token": cluster.create_token("bob")}
     for path in ["result", f"settlements/{bidder}"]:
-        answer = page.request.get(f"{cluster.url}/v1/auctions/{auction_id}/{path}")
+        answer = page.request.get(f"{cluster.url}/v1/auctions/{auction_id}/{path}", headers=headers)
         (cluster.directory / "answer.json").write_bytes(answer.body())
         assert cluster.run_command("verify answer.json")["is_valid"]
-    loans = page.request.get(f"{cluster.url}/v1/accounts/{bidder}/loans").json()
+    loans = page.request.get(f"{cluster.url}/v1/accounts/{bidder}/loans", headers=headers).json()
     loans = loans["statement"]["state"]["answer"]["loans"]
     assert sum(int(loan["principal_cents"]) for loan in loans) == 500_000
 
@@ -222,6 +240,9 @@ def test_auction_shows_its_cutoff_and_then_its_demand(page: Page, cluster: Clust
         f"{principal_cents // 100 - 100:,}.00"
     )
     look_up_transaction(page, f"{auction_id}-99")
+    expect(page.locator("#lookup")).to_contain_text("or does not exist")
+    command = "token --key testnet/validator-0/key.json --validator 0"
+    page.get_by_label("Read token").fill(cluster.run_command(command)["token"])
     expect(page.locator("#lookup")).to_contain_text("no loan with this id")
 
 
@@ -244,7 +265,8 @@ def hold_requests(page: Page, pattern: str) -> None:
 def test_lookup_never_shows_another_result(page: Page, cluster: Cluster) -> None:
     command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
     path = f"/v1/transactions/{cluster.run_command(command)['transaction_id']}"
-    while (answer := page.request.get(cluster.url + path).json()).get("status") != "committed":
+    url, headers = cluster.url + path, {"Dalton-Token": cluster.create_token("bob")}
+    while (answer := page.request.get(url, headers=headers).json()).get("status") != "committed":
         page.wait_for_timeout(100)
     answer["transaction"]["body"]["operation"] = {"kind": "repay_loan", "principal_cents": None}
     page.route(f"**{path}", lambda route: route.fulfill(json=answer))
@@ -275,6 +297,7 @@ def test_failed_requests_are_marked_and_retried(page: Page, cluster: Cluster) ->
     for pattern in ["**/demand", "**/v1/validators"]:
         page.route(pattern, lambda route: route.abort())
     page.reload()
+    enter_token(page, cluster, "operator")
     page.locator("#auction-list button", has_text="Settled").first.click()
     expect(page.locator("#auction")).to_contain_text("The demand curve is unavailable")
     expect(page.locator("#validators")).to_contain_text("The clocks are unavailable")
@@ -314,7 +337,9 @@ def test_validator_without_a_clock_reply_is_unreachable(page: Page, cluster: Clu
 
 
 def test_lookup_updates_and_survives_a_reload(page: Page, cluster: Cluster) -> None:
-    pending_answer = page.request.get(f"{cluster.url}/v1/transactions/{'f' * 80}").json()
+    enter_token(page, cluster, "bob")
+    url, token = f"{cluster.url}/v1/transactions/{'f' * 80}", cluster.create_token("bob")
+    pending_answer = page.request.get(url, headers={"Dalton-Token": token}).json()
     page.route("**/v1/transactions/*", lambda route: route.fulfill(json=pending_answer))
     command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
     transaction_id = cluster.run_command(command)["transaction_id"]
@@ -323,6 +348,7 @@ def test_lookup_updates_and_survives_a_reload(page: Page, cluster: Cluster) -> N
     page.unroute_all(behavior="wait")
     expect(page.locator("#lookup h2")).to_have_text("Committed")
     page.reload()
+    enter_token(page, cluster, "bob")
     expect(page.locator("#lookup h2")).to_have_text("Committed")
     expect(page.get_by_label("Transaction id")).to_have_value(transaction_id)
 
@@ -332,7 +358,7 @@ def test_auction_is_stale_while_the_node_is_frozen(page: Page, cluster: Cluster)
     page.reload()
     expect(page.locator("#auction code")).to_have_text(auction_id)
     expect(page.locator("#auctions")).not_to_have_class(STALE_CLASS)
-    process_id = int(next(cluster.directory.glob("testnet/validator-0/*pid")).read_text())
+    process_id = cluster.get_process_id(0)
     os.kill(process_id, signal.SIGSTOP)
     try:
         for section in ["#auctions", "#summary", "#clocks", "#recent-blocks"]:
@@ -374,22 +400,13 @@ def test_every_auction_is_reachable_and_the_next_comes_first(page: Page, cluster
 
 @pytest.fixture(scope="module")
 def private_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """Its archive has public reads."""
-    cluster = Cluster(tmp_path_factory.mktemp("private"))
-    try:
-        cluster.run_command("testnet start --validators 1 --archives 1")
-        cluster.run_command("testnet stop")
-        config = cluster.directory / "testnet/validator-0/config.toml"
-        config.write_text(config.read_text().replace('read_access = "public"', ""))
-        cluster.url = cluster.run_command("testnet start")["validators"][0]["http_url"]
+    options = "--validators 1 --archives 1"
+    with start_cluster(tmp_path_factory.mktemp("private"), options) as cluster:
         yield cluster
-    finally:
-        cluster.run_command("testnet stop")
 
 
 def enter_token(page: Page, cluster: Cluster, name: str) -> None:
-    token = cluster.run_command(f"token --key testnet/{name}.key --validator 0")["token"]
-    page.get_by_label("Read token").fill(token)
+    page.get_by_label("Read token").fill(cluster.create_token(name))
 
 
 def find_field(page: Page, label: str) -> Locator:
@@ -453,7 +470,164 @@ def test_a_phone_finds_an_auction_by_its_id(browser: Browser, private_cluster: C
 
     endpoints = json.loads((cluster.directory / "testnet/http-endpoints.json").read_text())
     archive_url = endpoints["endpoints"][-1]["address"].partition("#")[0]
+    key_file = cluster.directory / "testnet/archive-0/key.json"
+    archive_key = json.loads(key_file.read_text())["public_key"]
     page.goto(f"{archive_url}/#{auction_id}")
     expect(page.locator("#connection")).to_have_text("Archive: lookups only")
+    command = f"token --key testnet/operator.key --archive-key {archive_key}"
+    page.get_by_label("Read token").fill(cluster.run_command(command)["token"])
     expect(page.locator("#lookup .level")).to_have_count(6)
     page.close()
+
+
+def test_cancelled_auction_hides_no_open_one(browser: Browser, tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--validators 1") as cluster, browser.new_page() as page:
+        with ThreadPoolExecutor(8) as executor:
+            ids = list(executor.map(cluster.create_auction, [f"+{900 + i}min" for i in range(70)]))
+        next_id = cluster.create_auction("+20min")
+        cluster.run_command(f"auction cancel {ids[-1]} --key testnet/operator.key")
+        cluster.run_command(f"auction show {ids[-1]} --wait")
+        page.goto(cluster.url)
+        expect(page.locator("#auction code")).to_have_text(next_id)
+        expect(page.locator("#auction-list button", has_text="Open")).to_have_count(70)
+        expect(page.locator("#auction-list button").last).to_contain_text("Voided")
+
+
+def test_lookup_shows_that_an_auction_is_not_open_yet(
+    browser: Browser, private_cluster: Cluster
+) -> None:
+    auction_id = private_cluster.create_auction("+2h --open +1h")
+    with browser.new_page() as page:
+        page.goto(f"{private_cluster.url}/#{auction_id}")
+        expect(find_field(page, "Phase")).to_have_text("Not open yet")
+
+
+def test_halt_shows_the_cutoff_as_held(browser: Browser, tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--validators 1") as cluster, browser.new_page() as page:
+        auction_id = cluster.create_auction("+1h")
+        page.goto(f"{cluster.url}/#{auction_id}")
+        for action, phase in [("halt", "Cutoff held"), ("resume", "Open")]:
+            cluster.run_command(f"market {action} --key testnet/operator.key")
+            expect(find_field(page, "Phase")).to_have_text(phase)
+            expect(page.locator("#auction-list .badge")).to_have_text(phase)
+            expect(page.locator("#countdown")).to_have_count(int(phase == "Open"))
+
+        # A resumption gives a final cutoff only to an auction within seconds of its current one.
+        answer = page.request.get(f"{cluster.url}/v1/market/held-cutoffs").json()
+        final_ms = int((datetime.now(UTC) + timedelta(hours=3)).timestamp() * 1000)
+        hold = {"auction_id": auction_id, "final_cutoff_ms": str(final_ms)}
+        answer["statement"]["state"]["answer"]["held_cutoffs"] = [hold]
+        page.route("**/held-cutoffs", lambda route: route.fulfill(json=answer))
+        expect(find_field(page, "Final cutoff")).to_be_visible()
+        expect(page.locator("#countdown")).to_have_text(re.compile(r"^02:5\d:\d\d$"))
+
+
+def save_certificate(page: Page, cluster: Cluster) -> None:
+    """Saves that of the lookup, and verifies the file."""
+    with page.expect_download() as download:
+        find_field(page, "Certificate").get_by_text("commit votes").click()
+    assert cluster.run_command("verify", str(download.value.path()))["is_valid"]
+
+
+def test_certificates_are_saved_with_the_token(page: Page, cluster: Cluster) -> None:
+    command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
+    transfer = cluster.run_command(command)
+    enter_token(page, cluster, "alice")
+    look_up_transaction(page, transfer["transaction_id"])
+    save_certificate(page, cluster)
+    find_field(page, "Position").get_by_role("link").click()
+    with page.expect_popup():
+        find_field(page, "Certificate").get_by_role("link").click()
+    page.go_back()
+    expect(page.locator("#lookup h2")).to_have_text("Committed")
+
+
+def test_token_keeps_an_id_that_is_not_submitted_yet(page: Page, cluster: Cluster) -> None:
+    for lookup_id, name in [("1", "alice"), ("2", "bob")]:
+        page.get_by_label("Transaction id").fill(lookup_id)
+        enter_token(page, cluster, name)
+        assert page.get_by_label("Transaction id").input_value() == lookup_id
+        page.get_by_role("button", name="Look up").click()
+
+
+def test_lookup_without_a_quorum_warns_of_a_repetition(page: Page, cluster: Cluster) -> None:
+    enter_token(page, cluster, "alice")
+    process_ids = [cluster.get_process_id(index) for index in (1, 2)]
+    try:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        expect(page.locator("#connection")).to_have_text("No recent commit")
+        look_up_transaction(page, "f" * 80)
+        expect(page.locator("#lookup")).to_contain_text("has no recent commit")
+        expect(page.locator("#lookup")).to_contain_text("do not repeat it")
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+    expect(page.locator("#lookup h2")).to_have_text("Not found yet")
+
+
+def test_refused_requests_wait_for_another_token(page: Page, cluster: Cluster) -> None:
+    auction_id = cluster.create_auction("+10s")
+    bid = "auction bid --key testnet/bob.key --amount 100 --rate 4% --auction"
+    cluster.run_command(bid, auction_id)
+    cluster.run_command(f"auction show {auction_id} --wait")
+    command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
+    transfer = cluster.run_command(command)
+    refused_urls: list[str] = []
+    page.on("response", lambda it: refused_urls.append(it.url) if it.status == 401 else None)
+    page.wait_for_function(
+        "h => Number(document.querySelector('#blocks a')?.text.replaceAll(',', '')) >= h",
+        arg=transfer["height"],
+    )
+    page.reload()
+    page.locator("#auction-list button", has_text="Settled").first.click()
+    expect(page.locator("#auction")).to_contain_text("needs a key")
+    for lookup_id in [auction_id, transfer["transaction_id"], str(transfer["height"])]:
+        look_up_transaction(page, lookup_id)
+        expect(page.locator("#lookup")).to_contain_text("needs a key")
+        # The first polls let a request in progress end.
+        for poll_index in range(6):
+            if poll_index == 2:
+                refused_urls.clear()
+            page.wait_for_event("response", lambda it: it.url.endswith("/v1/status"))
+        assert refused_urls == []
+    enter_token(page, cluster, "operator")
+    expect(page.locator("#auction")).not_to_contain_text("needs a key")
+
+
+def test_page_works_over_tls(browser: Browser, tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--validators 1") as cluster:
+        command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
+        transaction_id = cluster.run_command(command)["transaction_id"]
+        token = cluster.create_token("bob")
+    directory = tmp_path / "testnet" / "validator-0"
+    command = (
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -keyout key.pem -out tls.pem"
+    )
+    subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
+    with (directory / "config.toml").open("a") as config:
+        config.write('\n[tls]\ncertificate_file = "tls.pem"\nprivate_key_file = "key.pem"\n')
+    command = "node start --config config.toml"
+    node = subprocess.Popen(
+        [TARGET_DIRECTORY / "debug" / "dalton", *command.split()], cwd=directory
+    )
+    try:
+        page, url = browser.new_page(ignore_https_errors=True), cluster.url.replace("http", "https")
+        while not is_reachable(page, url):
+            assert node.poll() is None
+            page.wait_for_timeout(100)
+        page.goto(f"{url}/#{transaction_id}")
+        expect(page.locator("#connection")).to_have_text("Live")
+        page.get_by_label("Read token").fill(token)
+        save_certificate(page, cluster)
+        page.close()
+    finally:
+        node.kill()
+        node.wait()
+
+
+def is_reachable(page: Page, url: str) -> bool:
+    try:
+        return page.request.get(url).ok
+    except Error:
+        return False

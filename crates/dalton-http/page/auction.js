@@ -2,23 +2,49 @@
 
 import { createDemandChart } from "./demand.js";
 import {
-  createBadge, createElement, createFieldList, createNote, fetchPrivateJson, formatCents, formatCount, formatName,
-  formatRate, formatTime,
+  createBadge, createElement, createFieldList, createNote, fetchJson, fetchPrivateJson, formatCents, formatCount,
+  formatName, formatRate, formatTime, isDenial,
 } from "./support.js";
 
-export const PHASE_CLASSES = { open: "accent", closed: "warning", opening: "warning", settled: "good", voided: "bad" };
+const PHASE_CLASSES = { open: "accent", cutoff_held: "warning", closed: "warning", opening: "warning", settled: "good", voided: "bad" };
 const CLOSE_CLASSES = { complete: "good", partial: "warning", observed: "accent", degraded: "warning", missed: "bad" };
 
 export const getAction = ({ direction }) => (direction === "lowest_rate_first" ? "Borrow" : "Lend");
 
+export const isOpen = ({ phase }) => phase.kind === "open";
+
+/** Returns what the state of an open auction depends on: the time, and the cutoffs that a halt moves. */
+export async function fetchMarket() {
+  const [time, { statement }] = await Promise.all([fetchJson("time"), fetchJson("market/held-cutoffs")]);
+  const finalCutoffs = statement.state.answer.held_cutoffs.map((hold) => [hold.auction_id, hold.final_cutoff_ms]);
+  return { timeMs: Number(time.cluster_time_ms), finalCutoffs: new Map(finalCutoffs) };
+}
+
+/** Returns when an open auction closes, or null while a halt holds its cutoff. */
+export const findClosingTime = ({ summary: { id, cutoff_ms } }, { finalCutoffs }) =>
+  (finalCutoffs.has(id) ? finalCutoffs.get(id) : cutoff_ms);
+
+/** Only an open auction needs `market`. */
+export function getPhaseName(auction, market) {
+  if (!isOpen(auction)) return auction.phase.kind;
+  if (market.timeMs < Number(auction.terms.clearing.open_ms)) return "not_open_yet";
+  return findClosingTime(auction, market) === null ? "cutoff_held" : "open";
+}
+
+export const createPhaseBadge = (name) => createBadge(formatName(name), PHASE_CLASSES[name]);
+
 const formatOptional = (value, format) => (value === null || value === undefined ? "None" : format(value));
 const formatSeconds = (durationMs) => `${(Number(durationMs) / 1000).toLocaleString("en-US")} s`;
 
-function listStateFields({ summary, terms, phase, extension_count }) {
+function listStateFields({ summary, terms, phase, extension_count }, market) {
   const fields = {
     "Cutoff": formatTime(summary.cutoff_ms),
     "Bids, withdrawn ones included": formatCount(summary.bid_count),
   };
+  const finalMs = market?.finalCutoffs.get(summary.id);
+  if (phase.kind === "open" && finalMs !== undefined) {
+    fields["Final cutoff"] = finalMs === null ? "Set when the halted market resumes" : formatTime(finalMs);
+  }
   if (extension_count) fields["Extensions"] = formatCount(extension_count);
   if (phase.kind === "voided") fields["Voided"] = formatName(phase.reason);
   if (summary.closing) {
@@ -71,14 +97,14 @@ function listTermFields({ summary, terms, terms: { clearing } }) {
 }
 
 /** These are public. */
-export const describeAuction = (auction, leadingFields) => [
-  createFieldList({ ...leadingFields, ...listStateFields(auction) }),
+export const describeAuction = (auction, market, leadingFields) => [
+  createFieldList({ ...leadingFields, ...listStateFields(auction, market) }),
   createElement("h3", {}, "Terms"),
   createFieldList(listTermFields(auction)),
   createElement("h3", {}, "Demand"),
 ];
 
-/** Returns the curve for a container of `widthPx` or else a note, and whether its request failed. */
+/** Returns the curve for a container of `widthPx` or else a note, and whether its request must be repeated. */
 export async function createDemand(auction, widthPx) {
   if (auction.phase.kind === "voided") return [createNote("A voided auction has no demand curve."), false];
   if (auction.phase.kind !== "settled") {
@@ -91,6 +117,6 @@ export async function createDemand(auction, widthPx) {
     const text = ["key_required", "forbidden"].includes(error.cause)
       ? "The demand curve is private, and needs a key of the auctioneer or an auditor. Enter its read token at the top of the page."
       : `The demand curve is unavailable: ${error.message}`;
-    return [createNote(text), true];
+    return [createNote(text), !isDenial(error)];
   }
 }

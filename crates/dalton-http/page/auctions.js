@@ -1,9 +1,9 @@
 // The sealed auctions, starting with those that close next, and the details of the selected one.
 
-import { createDemand, describeAuction, getAction, PHASE_CLASSES } from "./auction.js";
 import {
-  createBadge, createElement, createNote, fetchJson, formatCents, formatName, formatTime, getElement,
-} from "./support.js";
+  createDemand, createPhaseBadge, describeAuction, fetchMarket, findClosingTime, getAction, getPhaseName, isOpen,
+} from "./auction.js";
+import { createElement, createNote, fetchJson, formatCents, formatTime, getElement } from "./support.js";
 
 const PAGE_LENGTH = 64;
 
@@ -12,22 +12,20 @@ let auctions = [];
 let pastAuctionCount = 1;
 let hasOlderAuctions = false;
 let selected = null;
-let clusterTimeMs = 0;
+let market = null;
 /** The JSON of what is shown. Unchanged elements stay, and keep their focus and selection. */
 let shownList = null;
 let shownDetails = null;
 
 const isSelected = ({ summary }) => summary.id === selected?.summary.id;
-const getPhaseName = ({ phase, terms }) =>
-  (phase.kind === "open" && clusterTimeMs < Number(terms.clearing.open_ms) ? "not_open_yet" : phase.kind);
-const isOpen = ({ phase }) => phase.kind === "open";
-const countPastAuctions = (listed) => listed.filter((auction) => !isOpen(auction)).length;
+/** A cancelled auction has no closing, and can precede open ones in the API's list. */
+const countPastAuctions = (listed) => listed.filter(({ summary }) => summary.closing).length;
 
 function createListItem(auction) {
   const { summary, terms: { clearing } } = auction;
   const button = createElement("button", { "aria-pressed": isSelected(auction) },
     `${getAction(clearing)} ${formatCents(clearing.offering_cents)}`,
-    createBadge(formatName(getPhaseName(auction)), PHASE_CLASSES[getPhaseName(auction)]),
+    createPhaseBadge(getPhaseName(auction, market)),
     createElement("span", { class: "note" }, `Cutoff ${formatTime(summary.cutoff_ms)}`));
   button.addEventListener("click", () => {
     selected = auctions.find((listed) => listed.summary.id === summary.id) ?? auction;
@@ -47,22 +45,23 @@ function createOlderButton() {
 
 async function showAuctions() {
   const list = JSON.stringify([hasOlderAuctions, auctions.map((auction) =>
-    [auction.summary.id, auction.summary.cutoff_ms, getPhaseName(auction), isSelected(auction)])]);
+    [auction.summary.id, auction.summary.cutoff_ms, getPhaseName(auction, market), isSelected(auction)])]);
   if (list !== shownList) {
     shownList = list;
     const items = auctions.length ? auctions.map(createListItem) : [createNote("The ledger holds no sealed auction.")];
     if (hasOlderAuctions) items.push(createOlderButton());
     getElement("auction-list").replaceChildren(...items);
   }
-  const details = JSON.stringify([selected, innerWidth, getElement("token").value]);
+  const closingMs = selected && findClosingTime(selected, market);
+  const details = JSON.stringify([selected, closingMs, innerWidth, getElement("token").value]);
   if (details === shownDetails) return;
   shownDetails = details;
   const section = getElement("auction");
   if (!selected) return section.replaceChildren();
   // While a failed request is retried, its error stays.
   const demand = section.firstChild?.textContent === selected.summary.id ? section.lastChild.cloneNode(true) : createNote("");
-  const countdown = isOpen(selected) ? { "Closes in": createElement("span", { id: "countdown" }) } : {};
-  section.replaceChildren(createElement("code", {}, selected.summary.id), ...describeAuction(selected, countdown), demand);
+  const countdown = isOpen(selected) && closingMs ? { "Closes in": createElement("span", { id: "countdown" }) } : {};
+  section.replaceChildren(createElement("code", {}, selected.summary.id), ...describeAuction(selected, market, countdown), demand);
   const [element, hasFailed] = await createDemand(selected, section.clientWidth);
   if (hasFailed) shownDetails = null;
   demand.replaceWith(element);
@@ -88,13 +87,13 @@ async function listAuctions() {
 }
 
 export async function refreshAuctions() {
-  const [[listed, hasMore], time] = await Promise.all([listAuctions(), fetchJson("time")]);
+  const [[listed, hasMore], currentMarket] = await Promise.all([listAuctions(), fetchMarket()]);
   const previous = selected;
   const current = previous ? listed.find(isSelected) ?? (await fetchAuctions(`auctions/${previous.summary.id}`))[0] : listed[0];
   if (selected === previous) selected = current ?? previous;
-  [auctions, hasOlderAuctions, clusterTimeMs] = [listed, hasMore, Number(time.cluster_time_ms)];
+  [auctions, hasOlderAuctions, market] = [listed, hasMore, currentMarket];
   await showAuctions();
-  const seconds = Math.max(0, Math.ceil((Number(selected?.summary.cutoff_ms) - clusterTimeMs) / 1000));
+  const seconds = Math.max(0, Math.ceil((Number(selected && findClosingTime(selected, market)) - market.timeMs) / 1000));
   const parts = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60, seconds % 60];
   getElement("countdown")?.replaceChildren(parts.map((part) => String(part).padStart(2, "0")).join(":"));
 }

@@ -2,7 +2,7 @@
 
 import {
   createBadge, createElement, createFieldList, createNote, fetchJson, fetchPrivateJson, formatCents, formatCount,
-  formatName, formatTime,
+  formatName, formatTime, isDenial,
 } from "./support.js";
 
 const SUCCESSFUL_RESULTS = ["applied", "bid_in_time", "withdrawal_applied"];
@@ -27,7 +27,7 @@ function createList(items, describeItem) {
   return [createElement("ul", { class: "items tall" }, ...rows), ...omission];
 }
 
-/** Returns the block's elements, and whether the reader got its contents. */
+/** Returns the block's elements, and whether they are final for this token. */
 export async function describeBlock(height) {
   const { block: { header, proof }, time_votes, entries, events, error } =
     await fetchPrivateJson(`blocks/${height}?include_entries=true&include_events=true`)
@@ -41,7 +41,7 @@ export async function describeBlock(height) {
       "Time": formatTime(header.time_ms),
       "Transactions": formatCount(header.transaction_count),
       "Signed timestamps": formatCount(time_votes.votes.length),
-      "Certificate": createElement("a", { href: `v1/blocks/${height}` }, `${proof.votes.signers.length} commit votes`),
+      "Certificate": createElement("a", { href: `v1/blocks/${height}`, target: "_blank" }, `${proof.votes.signers.length} commit votes`),
       "Epoch": formatCount(header.epoch),
       "Previous": height > 1n ? createBlockLink(height - 1n) : "Genesis",
       "Next": createBlockLink(height + 1n),
@@ -53,5 +53,5 @@ export async function describeBlock(height) {
     ...(isUnlisted
       ? [createNote(`The list is unavailable: ${error.message}.`)]
       : createList(entries ?? [], ({ id, result }) => [createResultBadge(result), createIdLink(id)])),
-  ], !isUnlisted];
+  ], !isUnlisted || isDenial(error)];
 }

@@ -1,11 +1,11 @@
 // The lookup of a transaction, a loan, an auction or a block. The id is in the URL's fragment, so a result can be linked to.
 
-import { createDemand, describeAuction, PHASE_CLASSES } from "./auction.js";
+import { createDemand, createPhaseBadge, describeAuction, fetchMarket, getPhaseName, isOpen } from "./auction.js";
 import { fetchAuctions } from "./auctions.js";
 import { createBlockLink, createResultBadge, describeBlock } from "./block.js";
 import {
-  createBadge, createElement, createFieldList, createNote, fetchJson, fetchPrivateJson, formatCents, formatCount,
-  formatName, formatTime, formatRate, getElement, trackFreshness,
+  createBadge, createCertificateButton, createElement, createFieldList, createNote, fetchJson, fetchPrivateJson,
+  formatCents, formatCount, formatName, formatTime, formatRate, getElement, isDenial, trackFreshness,
 } from "./support.js";
 
 const LOAN_CLASSES = { active: "accent", repaid: "good", defaulted: "bad" };
@@ -31,7 +31,8 @@ function describeField([name, value]) {
   return [formatName(name), createCode(typeof value === "string" ? value : JSON.stringify(value))];
 }
 
-function describeCommitted(id, { certificate: { block, inclusion }, transaction: { body } }) {
+function describeCommitted(id, answer) {
+  const { certificate: { block, inclusion }, transaction: { body } } = answer;
   const { result } = inclusion.entry;
   const { kind, ...operation } = body.operation;
   const position = {
@@ -39,14 +40,20 @@ function describeCommitted(id, { certificate: { block, inclusion }, transaction:
     "Result": createResultBadge(result),
     "Block time": formatTime(block.header.time_ms),
     "Position": createElement("span", {}, "Height ", createBlockLink(block.header.height), `, index ${formatCount(inclusion.index)}`),
-    "Certificate": createElement("a", { href: `v1/transactions/${id}` }, `${block.proof.votes.signers.length} commit votes`),
+    "Certificate": createCertificateButton(`transaction-${id}`, answer),
   };
   const content = Object.fromEntries(Object.entries({ sender: body.sender, ...operation }).map(describeField));
   return [position, content].map(createFieldList);
 }
 
+const describeFailure = (error, ...notes) =>
+  ["Lookup failed", [createNote(formatName(error.message)), ...notes], isDenial(error)];
+
 async function describeTransaction(id) {
-  const answer = await fetchPrivateJson(`transactions/${id}`);
+  const answer = await fetchPrivateJson(`transactions/${id}`).catch((error) => ({ error }));
+  if (answer.error) {
+    return describeFailure(answer.error, createNote("The transaction may have committed or can still commit, so do not repeat it."));
+  }
   if (answer.status === "committed") return ["Committed", describeCommitted(id, answer), true];
   // An id has no checksum, so the node answers a mistyped one as it does an uncommitted transaction.
   const [status, consequence] = answer.status === "expired"
@@ -90,7 +97,8 @@ async function describeFoundAuction(id) {
   }
   const { kind } = auction.phase;
   const [demand, hasFailed] = await createDemand(auction, getElement("lookup").firstChild.clientWidth);
-  const details = describeAuction(auction, { "Phase": createBadge(formatName(kind), PHASE_CLASSES[kind]) });
+  const market = isOpen(auction) ? await fetchMarket() : null;
+  const details = describeAuction(auction, market, { "Phase": createPhaseBadge(getPhaseName(auction, market)) });
   return ["Auction", [...details, demand], ["settled", "voided"].includes(kind) && !hasFailed];
 }
 
@@ -107,8 +115,7 @@ export async function refreshLookup() {
   const current = lookup;
   if (!current || current.isFinal) return confirmLookup();
   const { id } = current;
-  const [status, details, isFinal = false] = await describeId(id)
-    .catch((error) => ["Lookup failed", [createNote(formatName(error.message))]]);
+  const [status, details, isFinal = false] = await describeId(id).catch(describeFailure);
   if (lookup !== current || current.isFinal) return;
   current.isFinal = isFinal;
   confirmLookup();
@@ -117,13 +124,17 @@ export async function refreshLookup() {
   if (!content.isEqualNode(section.lastChild)) section.replaceChildren(createElement("h2", {}, status), content);
 }
 
-function showLookup() {
+function restartLookup() {
   const id = location.hash.slice(1);
   lookup = id ? { id, isFinal: false } : null;
-  getElement("lookup-id").value = id;
   getElement("lookup").hidden = !id;
   getElement("lookup").replaceChildren(createElement("div", {}, createElement("progress", { "aria-label": "Looking up" })));
   refreshLookup();
+}
+
+function showLookup() {
+  getElement("lookup-id").value = location.hash.slice(1);
+  restartLookup();
 }
 
 export function enableLookup() {
@@ -136,6 +147,6 @@ export function enableLookup() {
     showLookup();
     scrollTo(0, 0);
   });
-  getElement("token").addEventListener("input", showLookup);
+  getElement("token").addEventListener("input", restartLookup);
   showLookup();
 }

@@ -94,6 +94,21 @@ export function fetchPrivateJson(path) {
   return fetchJson(path, token ? { "Dalton-Token": encodeURIComponent(token) } : {});
 }
 
+/** Only another token changes such an error, so its request is not repeated. */
+export const isDenial = (error) => ["key_required", "forbidden", "invalid_token"].includes(error.cause);
+
+/** Saves `answer` as a file. A link to the API could not send the token, and leaving the page would lose it. */
+export function createCertificateButton(name, answer) {
+  const attributes = { class: "secondary", title: "Save the certificate" };
+  const button = createElement("button", attributes, `Save ${answer.certificate.block.proof.votes.signers.length} commit votes`);
+  button.addEventListener("click", () => {
+    const href = URL.createObjectURL(new Blob([JSON.stringify(answer)], { type: "application/json" }));
+    createElement("a", { href, download: `${name}.json` }).click();
+    setTimeout(() => URL.revokeObjectURL(href), REQUEST_TIMEOUT_MS);
+  });
+  return button;
+}
+
 /**
  * Returns a function to call whenever the element `id` is known to be current. Without a recent
  * call, the element has the class `stale`.

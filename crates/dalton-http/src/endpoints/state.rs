@@ -177,6 +177,13 @@ pub async fn get_money_supply(
     gateway.query_state(StateQuery::MoneySupply, height).await
 }
 
+pub async fn list_cutoff_holds(
+    gateway: Arc<Gateway>,
+    StateParameters { height }: StateParameters,
+) -> Result<StatementAnswer, ApiError> {
+    gateway.query_state(StateQuery::HeldCutoffs, height).await
+}
+
 pub async fn get_upgrade_state(
     gateway: Arc<Gateway>,
     StateParameters { height }: StateParameters,

@@ -1,7 +1,8 @@
 //! Queries of sealed auctions and loans, and the interface to the workers that open bids.
 
 use dalton_types::{
-    AuctionId, Height, Loan, LoanId, OpenBid, OpeningKey, PublicKey, SealedAuction, SealingKey,
+    AuctionId, CutoffHold, Height, Loan, LoanId, OpenBid, OpeningKey, PublicKey, SealedAuction,
+    SealingKey,
 };
 
 use super::Ledger;
@@ -14,6 +15,13 @@ impl Ledger {
         height: Height,
     ) -> Result<Option<SealedAuction>, HeightUnavailable> {
         Ok(self.get_head_at(height)?.market.get_auction(id).copied())
+    }
+
+    pub fn list_cutoff_holds_at(
+        &self,
+        height: Height,
+    ) -> Result<Vec<CutoffHold>, HeightUnavailable> {
+        Ok(self.get_head_at(height)?.market.list_cutoff_holds())
     }
 
     /// Returns the retained auctions in id order.

@@ -12,8 +12,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation, RulesVersion, SealedAuction,
-    Timestamp, TransactionResult,
+    AuctionId, CutoffHold, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation, RulesVersion,
+    SealedAuction, Timestamp, TransactionResult,
 };
 
 use super::extension::compute_moved_maturity;
@@ -94,6 +94,20 @@ impl Halt {
 }
 
 impl Market {
+    /// In ascending order of the current cutoff.
+    pub fn list_cutoff_holds(&self) -> Vec<CutoffHold> {
+        let create_hold = |&(_, auction_id): &AuctionKey| {
+            let held =
+                self.halt.held_cutoffs.get(&auction_id).filter(|_| self.halt.start_ms.is_none());
+            CutoffHold { auction_id, final_cutoff_ms: held.and_then(|held| held.final_ms) }
+        };
+        self.open_books
+            .keys()
+            .filter(|&&key| self.halt.moves_cutoff(key))
+            .map(create_hold)
+            .collect()
+    }
+
     /// Returns the first cutoff after `after_ms` that no current halt holds. One that it holds closes no
     /// auction until [`MIN_REOPENING_MS`] after the resumption.
     pub fn find_unheld_cutoff(&self, after_ms: Timestamp) -> Option<Timestamp> {

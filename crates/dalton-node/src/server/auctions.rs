@@ -116,6 +116,7 @@ fn read_state(
             auctions.sort_unstable_by_key(|&(cursor, _)| Reverse(cursor));
             StateAnswer::SealedAuctions(auctions.into_iter().map(|(_, auction)| *auction).collect())
         }
+        StateQuery::HeldCutoffs => StateAnswer::HeldCutoffs(ledger.list_cutoff_holds_at(height)?),
         StateQuery::OpenBids { auction_id, bidder } => {
             StateAnswer::OpenBids(ledger.list_open_bids_at(auction_id, &bidder, height)?)
         }

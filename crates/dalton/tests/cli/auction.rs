@@ -315,7 +315,11 @@ fn lender_without_funds_rolls_over_after_a_halt_across_the_cutoff_and_a_restart(
     assert_eq!(get_awarded_cents(&first_id), 10_000);
 
     let id = create_with_bid(&format!("--cutoff +30m --maturity +1d --refinances {first_id}"));
+    let get_hold = || workspace.run_json(0, &format!("auction show {id}"))["cutoff_hold"].take();
+    assert!(get_hold().is_null());
     workspace.run_json(0, "market halt --key operator.key");
+    assert_eq!(get_hold(), serde_json::json!({ "auction_id": id, "final_cutoff_ms": null }));
+    assert!(workspace.run_text(0, &format!("auction show {id}")).contains("Cutoff held"));
     restart_with_clock_offset(&mut testnet, Duration::from_secs(3 * 3600));
     let creation = workspace.run_json(3, &format!("{create} --cutoff +1h --maturity +2h"));
     assert_eq!(creation["result"], "market_halted");

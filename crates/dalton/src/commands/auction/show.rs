@@ -113,6 +113,16 @@ async fn describe_unfinished_auction(
             let count = bids.iter().filter(|bid| !bid.is_withdrawn).count();
             report.add_field("Bids in force", count, "bids", bids);
         }
+        let holds = client.list_cutoff_holds().await?;
+        if let Some(hold) = holds.iter().find(|hold| hold.auction_id == auction.summary.id) {
+            let text = match hold.final_cutoff_ms {
+                Some(final_ms) => {
+                    format!("a halt has ended, and it moves to {}", format_time(final_ms))
+                }
+                None => "the market is halted, so it is extended until after the resumption".into(),
+            };
+            report.add_field("Cutoff held", text, "cutoff_hold", hold);
+        }
         let (cutoff_ms, safe_lead) = (auction.summary.cutoff_ms, client.measure_safe_lead().await?);
         let now_ms = client.get_cluster_time().await?;
         report.text += &format_deadline(now_ms, cutoff_ms, safe_lead);

@@ -153,6 +153,7 @@ pub fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         StateQuery::MoneySupply,
         StateQuery::Upgrade,
         StateQuery::BookedBalance(alice),
+        StateQuery::HeldCutoffs,
     ];
     let mut queries = vec![
         Query::Status,
