@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use dalton_types::{
-    Approval, ChainContext, ChainRecovery, ConfigurationChange, ConfigurationUpdate, LedgerEvent,
-    Operation, PublicKey, Transaction, TransactionResult, ValidatorIndex,
+    Approval, ChainContext, ChainRecovery, ConfigurationChange, ConfigurationUpdate, Epoch,
+    LedgerEvent, Operation, PublicKey, RulesVersion, Transaction, TransactionResult,
+    ValidatorIndex,
 };
 use foldhash::HashMap;
 
@@ -14,6 +15,9 @@ use crate::penalties::{BlockPosition, Penalties};
 
 /// Bounds the approvals that one block verifies.
 pub const MAX_UPDATE_ATTEMPTS_PER_BLOCK: u32 = 4;
+/// The blocks that a chain recovery discards can have started later epochs. A vote names no
+/// configuration, so votes of a reused epoch would pass for a rollback or an equivocation.
+const RECOVERY_EPOCH_STEP: u64 = 1_000_000;
 
 /// Returns the accounts that the updates among `transactions` name.
 pub(crate) fn list_named_accounts(transactions: &[&Transaction]) -> Vec<PublicKey> {
@@ -85,8 +89,13 @@ impl<'a> EpochExecution<'a> {
         TransactionResult::Applied
     }
 
-    /// The next configuration differs only in its number.
-    pub fn execute_recovery(&mut self, penalties: &mut Penalties, recovery: &ChainRecovery) {
+    /// The next configuration has the same validators and the same effective parameters.
+    pub fn execute_recovery(
+        &mut self,
+        penalties: &mut Penalties,
+        recovery: &ChainRecovery,
+        rules_version: RulesVersion,
+    ) {
         for reporter in recovery.reporters.iter().filter(|reporter| !reporter.has_log) {
             if self.context.validators.get_entry(reporter.validator).is_some() {
                 penalties.admit_rejoin(reporter.validator, recovery.time_ms);
@@ -94,8 +103,12 @@ impl<'a> EpochExecution<'a> {
         }
         let mut configuration = self.context.get_configuration();
         configuration.number += 1;
-        let next_context =
-            self.context.create_successor(self.context.epoch.get_next(), configuration);
+        let mut epoch = self.context.epoch.get_next();
+        if rules_version >= RulesVersion::V5 {
+            epoch = Epoch(self.context.epoch.0.saturating_add(RECOVERY_EPOCH_STEP));
+            configuration.parameters.mark_recovery();
+        }
+        let next_context = self.context.create_successor(epoch, configuration);
         self.update = Some((next_context.expect("the current configuration is valid"), Vec::new()));
     }
 

@@ -114,7 +114,7 @@ pub(crate) fn execute_block(
     };
     block.penalties.begin_block(context, parent.time_ms, input);
     if let Some(recovery) = input.recovery {
-        block.epochs.execute_recovery(&mut block.penalties, recovery);
+        block.epochs.execute_recovery(&mut block.penalties, recovery, input.rules_version);
     }
 
     let execute_transaction = |index: usize| {

@@ -16,6 +16,7 @@ pub const MAX_CHANGES_PER_UPDATE: usize = 16;
 pub const MAX_RECOVERY_LEADER_COUNT: usize = 16;
 /// Up to this block interval, the batch lifetime does not depend on it.
 const MAX_CHANGEABLE_INTERVAL_MS: u64 = 500;
+const MAX_BATCH_QUOTA_BYTES: u32 = 8 << 20;
 
 /// The settings on which all validators of a chain must agree.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +25,8 @@ const MAX_CHANGEABLE_INTERVAL_MS: u64 = 500;
 pub struct Parameters {
     /// The distance between regular closes.
     pub block_interval_ms: u64,
-    /// One owner's bytes per block interval under rules version 1. Later rules ignore it.
+    /// One owner's bytes per block interval under rules version 1. Later rules limit nothing by it,
+    /// and change it by one at each chain recovery.
     pub batch_quota_bytes: u32,
     /// The distance between state snapshots.
     pub snapshot_interval_blocks: u64,
@@ -151,6 +153,16 @@ impl Parameters {
         }
     }
 
+    /// Makes the configuration after a chain recovery differ from that after a discarded update which
+    /// changed only ledger state. With equal hashes, the discarded branch's certificates would verify
+    /// on the recovered chain. A new field would make the proof unreadable for earlier clients.
+    pub fn mark_recovery(&mut self) {
+        self.batch_quota_bytes = match self.batch_quota_bytes {
+            MAX_BATCH_QUOTA_BYTES => MAX_BATCH_QUOTA_BYTES - 1,
+            quota_bytes => quota_bytes + 1,
+        };
+    }
+
     pub fn get_capacity(&self) -> Capacity {
         self.capacity.unwrap_or_default()
     }
@@ -186,7 +198,13 @@ impl Parameters {
     pub(crate) fn check_ranges(&self) -> Result<(), ConfigurationError> {
         let min_quota_bytes = 2 * MAX_TRANSACTION_BYTES as u64;
         check_range("block_interval_ms", self.block_interval_ms, 50, 2000)?;
-        check_range("batch_quota_bytes", self.batch_quota_bytes.into(), min_quota_bytes, 8 << 20)?;
+        let quota_bytes = self.batch_quota_bytes.into();
+        check_range(
+            "batch_quota_bytes",
+            quota_bytes,
+            min_quota_bytes,
+            MAX_BATCH_QUOTA_BYTES.into(),
+        )?;
         let Capacity { sustained_bytes_per_s, burst_bytes_per_s } = self.get_capacity();
         check_range("burst_bytes_per_s", burst_bytes_per_s, 100_000, 500_000_000)?;
         check_range("sustained_bytes_per_s", sustained_bytes_per_s, 100_000, burst_bytes_per_s)?;

@@ -21,7 +21,8 @@ pub struct ConfigurationProof {
 }
 
 impl ConfigurationProof {
-    /// Returns the context of the first epoch of the new configuration.
+    /// Returns the context of the new configuration. Its `epoch` is a lower bound, because a chain
+    /// recovery skips epochs.
     pub fn verify(&self, previous: &ChainContext) -> Result<ChainContext, CertificateError> {
         self.block.verify(previous)?;
         let (header, configuration) = (&self.block.header, &self.configuration);
@@ -91,7 +92,7 @@ impl ChainContext {
 /// The genesis configuration and a verified sequence of its successors.
 #[derive(Clone, Debug)]
 pub struct ConfigurationChain {
-    /// By configuration number, each in its first epoch.
+    /// By configuration number. Each `epoch` is at most the first of its configuration.
     contexts: Vec<Arc<ChainContext>>,
     /// Element `i` proves configuration `i + 1`.
     proofs: Arc<[ConfigurationProof]>,

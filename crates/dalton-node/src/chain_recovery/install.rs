@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    BlockHeader, BlockVotes, ChainContext, CommittedBlock, Phase, Proposal, PublicKey,
+    Application, BlockHeader, BlockVotes, ChainContext, CommittedBlock, Phase, Proposal, PublicKey,
     QuorumCertificate, View, Vote, VoteTarget, VotingState,
 };
 
@@ -218,8 +218,9 @@ impl Installation {
             new_blocks.push(block);
         }
         let resumes_voting = self.resumes_voting()?;
+        let epoch = self.local.ledger.get_context().epoch;
         let state = match resumes_voting {
-            true => VotingState { epoch: self.last.epoch.get_next(), ..VotingState::default() },
+            true => VotingState { epoch, ..VotingState::default() },
             false => self.local.recovered.voting_state.clone(),
         };
         new_blocks.into_iter().for_each(|block| self.local.storage.store_block(Arc::new(block)));
