@@ -47,7 +47,11 @@ impl ViewSynchronizer {
                 .is_some()
         {
             Some(ViewChangeReason::LeaderDisconnected)
-        } else if env.peers.is_reachable(leader) && !self.is_known_voter(env, chain, leader) {
+        } else if env.peers.is_reachable(leader)
+            && !self.is_known_voter(env, chain, leader)
+            // Otherwise every view would end at once, as after the loss of all logs.
+            && env.peers.iter_reachable().any(|index| self.is_known_voter(env, chain, index))
+        {
             Some(ViewChangeReason::LeaderNotVoting)
         } else if env.peers.get_requested_view(leader) > view {
             Some(ViewChangeReason::LeaderRequest)
