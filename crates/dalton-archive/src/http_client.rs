@@ -12,7 +12,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
-use object_store::{ClientOptions, PutPayload};
+use object_store::{ClientConfigKey, ClientOptions, PutPayload};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -27,13 +27,25 @@ pub struct IdleTimeoutConnector;
 
 impl HttpConnector for IdleTimeoutConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let (connector, options) =
-            (ReqwestConnector::default(), options.clone().with_timeout_disabled());
+        let options = options.clone().with_timeout_disabled();
         Ok(HttpClient::new(RedactingService(IdleTimeoutService {
-            upload_client: connector.connect(&options.clone().with_read_timeout_disabled())?,
-            download_client: connector.connect(&options.with_read_timeout(IDLE_TIMEOUT))?,
+            upload_client: create_client(options.clone().with_read_timeout_disabled())?,
+            download_client: create_client(options.with_read_timeout(IDLE_TIMEOUT))?,
         })))
     }
+}
+
+/// The library refuses a host without certificate authorities, which plain HTTP does not need.
+fn create_client(options: ClientOptions) -> object_store::Result<HttpClient> {
+    let connector = ReqwestConnector::default();
+    connector.connect(&options).or_else(|_| {
+        let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp);
+        let client = connector.connect(&options.with_no_system_certificates(true))?;
+        let cause = "this host has no certificate authorities for HTTPS; install ca-certificates";
+        (allows_http.as_deref() == Some("true"))
+            .then_some(client)
+            .ok_or(object_store::Error::Generic { store: "S3", source: cause.into() })
+    })
 }
 
 #[derive(Debug)]

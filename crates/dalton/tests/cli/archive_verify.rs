@@ -1,13 +1,14 @@
 use std::fs;
+use std::net::TcpListener;
 use std::sync::Arc;
 
 use dalton_archive::testing::{ChainBuilder, append_blocks, get_index_name};
 use dalton_archive::{Archive, StoreLocation};
-use dalton_client::files::save_genesis;
+use dalton_client::files::{save_genesis, save_private_file};
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 use dalton_types::{CommittedBlock, Height};
 
-use crate::support::Workspace;
+use crate::support::{PROGRAM, Process, Workspace, wait_until};
 
 const WINDOW_MS: u64 = 1000;
 const VERIFY: &str = "archive verify first --genesis genesis.json";
@@ -100,4 +101,28 @@ fn execution_starts_before_a_damaged_snapshot_and_repairs_it() {
     let report = workspace.run_json(0, &format!("{command} --repair-from second"));
     assert_eq!((&report["first_height"], &report["repaired_count"]), (&1.into(), &1.into()));
     assert_eq!(workspace.run_json(0, &command)["first_height"], 17);
+}
+
+#[test]
+fn only_an_https_store_needs_certificate_authorities() {
+    let workspace = create_archives();
+    let credentials = b"access_key_id = 'id'\nsecret_access_key = 'secret'";
+    save_private_file("credentials", &workspace.get_path("s3.toml"), credentials).unwrap();
+    workspace.write_file("empty.pem", "");
+    fs::create_dir(workspace.get_path("empty")).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let spawn_verification = |scheme| {
+        let store = format!("s3://bucket?credentials=s3.toml&endpoint={scheme}://{address}");
+        let mut command = workspace.create_command(PROGRAM);
+        command.args(["archive", "verify", &store, "--genesis", "genesis.json"]);
+        command.env("SSL_CERT_FILE", "empty.pem").env("SSL_CERT_DIR", "empty");
+        Process(command.spawn().unwrap())
+    };
+    let (_, error) = spawn_verification("https").wait_for_exit(1);
+    assert!(error.contains("install ca-certificates"), "{error}");
+
+    listener.set_nonblocking(true).unwrap();
+    let _process = spawn_verification("http");
+    wait_until("the command connects", || listener.accept().is_ok());
 }
