@@ -9,12 +9,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use dalton_client::Client;
 use dalton_client::protocol::{ArchiveStatus, PAGE_LENGTH};
 use dalton_types::ConfigurationChange::{
-    AddValidator, RemoveArchive, RemoveValidator, RotateKey, SetStake,
+    AddValidator, RemoveArchive, RemoveValidator, RotateKey, ScheduleRelease, SetStake,
 };
 use dalton_types::{
     ArchiveConfirmation, ArchiveEntry, ChainContext, ConfigurationUpdate, Height, PublicKey,
-    ReplicationStatus, ShareAllocation, Timestamp, ValidatorIndex, ValidatorMask, ValidatorSet,
-    find_archived_height,
+    Release, ReplicationStatus, ShareAllocation, Timestamp, UpgradeState, ValidatorIndex,
+    ValidatorMask, ValidatorSet, find_archived_height,
 };
 
 use super::validator::fetch_statuses;
@@ -53,7 +53,11 @@ pub async fn check_update(
         .changes
         .iter()
         .any(|change| matches!(change, RemoveValidator { .. } | RemoveArchive { .. }));
-    if !has_removal && !update.changes.iter().any(changes_validators) {
+    let release = update.changes.iter().find_map(|change| match *change {
+        ScheduleRelease { release } => Some(release),
+        _ => None,
+    });
+    if !has_removal && release.is_none() && !update.changes.iter().any(changes_validators) {
         return Ok(());
     }
     // Added validators have their addresses only on the ledger.
@@ -62,6 +66,10 @@ pub async fn check_update(
     // The ledger applies no update of another configuration.
     if context.configuration_hash != update.configuration_hash {
         return Ok(());
+    }
+    if let Some(release) = release {
+        let state = client.get_upgrade_state().await.context(UNAVAILABLE)?;
+        check_staging(context, update, &state, release).or_else(handle_risk)?;
     }
     let statuses = fetch_statuses(client, context).await;
     let is_voter = |replication: &ReplicationStatus| !replication.is_unable_to_vote;
@@ -191,6 +199,32 @@ fn check_quorum(
         "nothing was submitted: after the update a quorum would need some of validators {:?}, which \
          are unreachable, rejoining, unable to vote or not in the endpoints",
         absent.map(|(index, _)| index.0).collect::<Vec<_>>()
+    );
+    Ok(())
+}
+
+/// A validator that has not staged exits at the switch. If `f` stake has only claimed to have staged,
+/// the quorum needs every other validator.
+fn check_staging(
+    context: &ChainContext,
+    update: &ConfigurationUpdate,
+    state: &UpgradeState,
+    release: Release,
+) -> Result<()> {
+    let next = context.apply_update(update)?.validators;
+    // The ledger refuses a release that too few have staged, also with `--force`.
+    if state.sum_staged_stake(&next, release, Timestamp(0)) < next.get_upgrade_stake() {
+        return Ok(());
+    }
+    let unstaged = next.iter_entries().filter(|(_, entry)| {
+        let staged = state.find_staged(&entry.public_key);
+        entry.stake.0 > 0 && staged.is_none_or(|staged| staged.release != release)
+    });
+    let indexes = Vec::from_iter(unstaged.map(|(index, _)| index.0));
+    ensure!(
+        indexes.is_empty(),
+        "nothing was submitted: validators {indexes:?} have not staged release {release}, so they \
+         would exit at the switch, and faulty validators could then halt the chain"
     );
     Ok(())
 }

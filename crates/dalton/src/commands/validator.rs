@@ -59,7 +59,7 @@ pub enum Command {
         /// The approval files
         #[arg(required = true)]
         approvals: Vec<PathBuf>,
-        /// Submit even if no quorum is reachable, or a removed node may hold the last copies of blocks
+        /// Submit even if no quorum is reachable, a validator has not staged, or a removed node may hold the last copies of blocks
         #[arg(long)]
         force: bool,
         #[command(flatten)]

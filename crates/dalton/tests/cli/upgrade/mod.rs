@@ -173,7 +173,9 @@ fn a_validator_without_the_release_loses_nothing_and_catches_up_once_it_is_stage
     (0..3).for_each(|index| drop(fixture.stage_binary(index, NEXT_BUILD)));
     fixture.wait_until_staged(&[0, 1, 2]);
     let load = Load::start(&fixture, AuctionId::ZERO);
-    fixture.workspace.run_json(0, &fixture.approve_switch());
+    let submit = fixture.approve_switch();
+    fixture.workspace.assert_error(1, &submit, "validators [3] have not staged");
+    fixture.workspace.run_json(0, &format!("{submit} --force"));
     let log = fixture.wait_for_exit();
     assert!(load.wait_for_commits(&fixture) > 0);
     assert!(log.contains(&format!("stage release {}", fixture.release)), "{log}");
