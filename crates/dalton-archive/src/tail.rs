@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use dalton_types::{BlockHeader, BlockRecord, CommittedBlock, Digest, Height};
+use dalton_types::{
+    BlockHeader, BlockRecord, CommittedBlock, Digest, Height, MAX_PROOF_DESCENDANT_COUNT,
+};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
@@ -26,6 +28,7 @@ use crate::{Archive, ArchiveError, BlockError, Result, WindowNumber, ignore_dama
 
 /// The objects that are read and checked at once.
 const OBJECT_CONCURRENCY: usize = 4;
+const MAX_RESCAN_COUNT: usize = 3;
 
 /// A block with a valid certificate. A chain recovery can have discarded it.
 struct Frame {
@@ -59,6 +62,17 @@ pub fn is_approved_by_recovery(record: &BlockRecord) -> bool {
 impl Archive {
     /// Reads every segment and tail after the archive's end. See [`Tail::take_errors`].
     pub async fn read_tail(&self) -> Result<Tail> {
+        let mut tail = self.scan_tail().await?;
+        // A running writer deletes the tails that a later tail or a segment has replaced.
+        for _ in 0..MAX_RESCAN_COUNT {
+            if tail.errors.iter().any(|error| matches!(error, ArchiveError::Missing(_))) {
+                tail = self.scan_tail().await?;
+            }
+        }
+        Ok(tail)
+    }
+
+    async fn scan_tail(&self) -> Result<Tail> {
         let parent = self.get_last_header();
         let paths = self.list_tail_objects(&parent).await?;
         // A writer stores a configuration's proof before the blocks that need it.
@@ -295,6 +309,25 @@ impl Tail {
         self.headers.last().unwrap_or(&self.parent)
     }
 
+    /// Returns the highest height through which no block's commit votes are for a later block, and the
+    /// highest height that any votes certify. A validator can commit blocks only through the first.
+    pub async fn find_certified_heights(&self) -> Result<(Height, Height)> {
+        let last_height = self.get_last_header().height;
+        let (mut complete_height, mut certified_height) = (last_height, last_height);
+        for height in (1..=last_height.0).rev().map(Height) {
+            if height.add_blocks(MAX_PROOF_DESCENDANT_COUNT as u64) <= complete_height {
+                break;
+            }
+            let Some(block) = ignore_damage(self.read_block(height).await)? else { break };
+            let target_height = block.record.proof.votes.target.height;
+            certified_height = certified_height.max(target_height);
+            if target_height > complete_height {
+                complete_height = height.subtract_blocks(1);
+            }
+        }
+        Ok((complete_height, certified_height))
+    }
+
     /// Reads and verifies a block through [`Self::get_last_header`], also an archived one.
     pub async fn read_block(&self, height: Height) -> Result<Arc<CommittedBlock>> {
         if height <= self.parent.height || height > self.get_last_header().height {
@@ -302,7 +335,15 @@ impl Tail {
         }
         let index = (height.0 - self.parent.height.0 - 1) as usize;
         let parent = index.checked_sub(1).map_or(&self.parent, |index| &self.headers[index]);
-        let block = self.find_child(&self.archive, parent).await?;
+        let mut block = self.find_child(&self.archive, parent).await?;
+        // A running writer deletes the tails of each window that it commits.
+        if block.is_none()
+            && (height <= self.archive.get_end().last_height
+                || height <= self.archive.refresh_end().await?.last_height)
+        {
+            block = Some(self.archive.read_block(height).await?)
+                .filter(|block| block.record.header == self.headers[index]);
+        }
         let path = &self.frames[&height][0].path;
         block.ok_or_else(|| create_block_error(path, height, "it fails its verification"))
     }

@@ -11,12 +11,14 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dalton_types::{BlockHeader, CommittedBlock, Digest, Height};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use crate::archive::{ignore_damage, list_indexes};
 use crate::block_check::{check_parent, create_placeholder_parent, is_placeholder};
@@ -66,18 +68,39 @@ impl ArchiveWriter {
     pub async fn store_tail(&mut self) -> Result<()> {
         let Some(mut window) = self.open_window.take() else { return Ok(()) };
         window.wait_for_uploads(0).await?;
+        window.wait_for_tail_upload().await;
         let (store, window) = (&self.archive.store, self.open_window.insert(window));
         let end = (window.number, window.table.last_header.height);
         let path = get_tail_path(end.0, end.1);
         if !store.read_object(&path).await.is_ok_and(|bytes| bytes == window.segment_bytes) {
             store.write_object(&path, window.segment_bytes.clone().into()).await?;
         }
+        (window.tail_offset, window.unstored_since) = (window.segment_bytes.len(), None);
         // A later tail stays: since a restart, the only sources may have been behind it.
-        for path in store.list_objects(&TAIL_PREFIX.into()).try_collect::<Vec<_>>().await? {
-            if parse_tail_path(&path).is_some_and(|other_end| other_end < end) {
-                store.delete_object(&path).await?;
-            }
-        }
+        delete_tails(&self.archive, |other_end| other_end < end).await
+    }
+
+    /// Starts to upload the blocks that no segment or tail holds as a further tail, once the first of
+    /// them has waited for `min_age`. It never waits for the store. After a failed upload of a
+    /// segment, [`Self::get_next_height`] is back at the archive's end.
+    pub async fn start_tail_upload(&mut self, min_age: Duration) -> Result<()> {
+        let is_due = |window: &mut WindowBuilder| {
+            window.unstored_since.is_some_and(|since| since.elapsed() >= min_age)
+                && window.uploads.iter().all(JoinHandle::is_finished)
+                && window.tail_upload.iter().all(JoinHandle::is_finished)
+        };
+        let Some(mut window) = self.open_window.take_if(is_due) else { return Ok(()) };
+        // A tail must not follow a gap.
+        window.wait_for_uploads(0).await?;
+        window.wait_for_tail_upload().await;
+        let path = get_tail_path(window.number, window.table.last_header.height);
+        let bytes = Bytes::copy_from_slice(&window.segment_bytes[window.tail_offset..]);
+        let store = self.archive.store.clone();
+        let end = (window.table.segments.len(), window.segment_bytes.len());
+        // Another writer's tail of that name can start earlier, and replace the tails before it.
+        let upload = async move { store.create_object(&path, bytes).await.map(|_| end) };
+        (window.tail_upload, window.unstored_since) = (Some(tokio::spawn(upload)), None);
+        self.open_window = Some(window);
         Ok(())
     }
 
@@ -154,7 +177,12 @@ impl ArchiveWriter {
         Ok(window)
     }
 
-    async fn commit_window(&self, window: WindowBuilder, next_window: WindowNumber) -> Result<()> {
+    async fn commit_window(
+        &self,
+        mut window: WindowBuilder,
+        next_window: WindowNumber,
+    ) -> Result<()> {
+        window.wait_for_tail_upload().await;
         let (archive, number, is_reopened) = (&self.archive, window.number, window.is_reopened);
         let (parent, last_header) = (window.table.parent.clone(), window.table.last_header.clone());
         let parent_window = archive.get_window_number(parent.time_ms);
@@ -190,8 +218,27 @@ impl ArchiveWriter {
         {
             delete_unreferenced_segments(archive, &previous).await?;
         }
+        // The tails of a partial window can hold blocks that its index does not list.
+        if !is_placeholder(&parent) {
+            let ends = (number, Height(0))..=(number, last_header.height);
+            delete_tails(archive, |end| ends.contains(&end)).await?;
+        }
         Ok(())
     }
+}
+
+/// Deletes the tails whose window and last height satisfy `is_obsolete`.
+async fn delete_tails(
+    archive: &Archive,
+    is_obsolete: impl Fn((WindowNumber, Height)) -> bool,
+) -> Result<()> {
+    let mut paths: Vec<_> = archive.store.list_objects(&TAIL_PREFIX.into()).try_collect().await?;
+    paths.retain(|path| parse_tail_path(path).is_some_and(&is_obsolete));
+    let delete_tail = |path| {
+        let store = archive.store.clone();
+        async move { store.delete_object(&path).await }
+    };
+    stream::iter(paths).map(delete_tail).buffered(REQUEST_CONCURRENCY).try_collect().await
 }
 
 /// Writes the indexes of `numbers`, the windows between `parent` and its child.
@@ -240,6 +287,12 @@ pub(crate) struct WindowBuilder {
     segment_bytes: Vec<u8>,
     segment_frames: Vec<FrameEntry>,
     uploads: VecDeque<JoinHandle<Result<SegmentEntry>>>,
+    /// Tails hold `segment_bytes` up to this offset.
+    tail_offset: usize,
+    /// Returns the index of the tail's segment, and the offset of its end.
+    tail_upload: Option<JoinHandle<Result<(usize, usize)>>>,
+    /// When the first block was added whose upload has not started.
+    unstored_since: Option<Instant>,
 }
 
 impl WindowBuilder {
@@ -270,6 +323,9 @@ impl WindowBuilder {
             segment_bytes: Vec::new(),
             segment_frames: Vec::new(),
             uploads: VecDeque::new(),
+            tail_offset: 0,
+            tail_upload: None,
+            unstored_since: None,
         }
     }
 
@@ -293,6 +349,7 @@ impl WindowBuilder {
         let size_bytes = frame.len() as u32;
         self.segment_frames.push(FrameEntry { size_bytes, time_ms: header.time_ms });
         self.table.last_header = header;
+        self.unstored_since.get_or_insert_with(Instant::now);
         if self.segment_bytes.len() >= SEGMENT_BYTES {
             self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1).await?;
             self.start_upload();
@@ -352,6 +409,7 @@ impl WindowBuilder {
     fn start_upload(&mut self) {
         let bytes = Bytes::from(std::mem::take(&mut self.segment_bytes));
         let frames = std::mem::take(&mut self.segment_frames);
+        (self.tail_offset, self.unstored_since) = (0, None);
         let (store, number, is_repaired) =
             (self.archive.store.clone(), self.number, self.table.is_repaired);
         self.uploads.push_back(tokio::spawn(async move {
@@ -359,6 +417,17 @@ impl WindowBuilder {
             store.write_object(&get_segment_path(number, is_repaired, digest), bytes).await?;
             Ok(SegmentEntry { digest, frames })
         }));
+    }
+
+    /// After a failure, the next tail repeats the blocks.
+    async fn wait_for_tail_upload(&mut self) {
+        let Some(upload) = self.tail_upload.take() else { return };
+        let segment_count = self.table.segments.len() + self.uploads.len();
+        match join_task(upload).await {
+            Ok((index, offset)) if index == segment_count => self.tail_offset = offset,
+            Ok(_) => {}
+            Err(error) => tracing::warn!(%error, "cannot store the open window; retrying"),
+        }
     }
 
     async fn wait_for_uploads(&mut self, max_pending_count: usize) -> Result<()> {

@@ -282,6 +282,8 @@ impl MissingBlocks {
         let proof = proof.filter(|_| is_current_epoch && height == next_height && has_space);
         // State sync fetches such blocks, from the recovery block down.
         let proof = proof.filter(|proof| !chain.may_be_discarded(height, proof.votes.target.view));
+        // A recovery can keep a block, and discard the descendant that its votes are for.
+        let proof = proof.filter(|it| !it.descendants.iter().any(|it| chain.is_beyond_term(it)));
         let is_required = || {
             chain
                 .iter_required_blocks()

@@ -1,6 +1,7 @@
 //! The blocks after the archive's end, and chains that continue differently after a recovery.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dalton_archive::testing::append_blocks;
 use dalton_archive::*;
@@ -173,4 +174,67 @@ async fn only_the_snapshots_of_unarchived_blocks_are_deleted_after_a_recovery() 
         let height = archive.find_stored_snapshot(Height(100)).await.unwrap();
         assert_eq!(height, Some(Height(expected_height)), "first_height={first_height}");
     }
+}
+
+/// Appends `blocks`, and waits until a further tail holds them.
+async fn upload_tail(
+    writer: &mut ArchiveWriter,
+    store: &TestStore,
+    blocks: &[Arc<CommittedBlock>],
+) {
+    for block in blocks {
+        writer.append_block(block.clone()).await.unwrap();
+    }
+    let suffix = format!("-{}", writer.get_last_header().height);
+    loop {
+        writer.start_tail_upload(Duration::ZERO).await.unwrap();
+        if store.list_paths("tails").await.iter().any(|path| path.as_ref().ends_with(&suffix)) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn incremental_tails_hold_each_block_once_until_their_window_commits() {
+    let (mut history, store) = (create_history(), TestStore::new());
+    let mut writer =
+        ArchiveWriter::new(history.write_archive(&store.store, WINDOW_MS).await.unwrap());
+    for blocks in history.blocks[1..].chunks(2) {
+        upload_tail(&mut writer, &store, blocks).await;
+        assert_eq!(
+            read_tail(&history, &store).await,
+            (writer.get_last_header().height.0, Vec::new())
+        );
+    }
+    let mut tail_bytes = Vec::new();
+    for path in store.list_paths("tails").await {
+        tail_bytes.extend(store.read_object(&path).await);
+    }
+    let tail = history.open_archive(&store).await.read_tail().await.unwrap();
+
+    history.add_transfers(3 * WINDOW_MS, 1);
+    writer.append_block(history.blocks[7].clone()).await.unwrap();
+    assert_eq!(store.list_paths("tails").await, []);
+    assert_eq!(store.read_object(&store.list_paths("segments").await[1]).await, tail_bytes);
+    // A restore reads its blocks long after its scan.
+    for expected in &history.blocks[..7] {
+        let header = &expected.record.header;
+        assert_eq!(tail.read_block(header.height).await.unwrap().record.header, *header);
+    }
+}
+
+#[tokio::test]
+async fn an_incremental_tail_does_not_replace_the_complete_tail_of_another_writer() {
+    let (history, store) = (create_history(), TestStore::new());
+    let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+    let [mut writer, mut other_writer] = [(); 2].map(|()| ArchiveWriter::new(archive.clone()));
+    upload_tail(&mut writer, &store, &history.blocks[1..3]).await;
+    for block in &history.blocks[1..5] {
+        other_writer.append_block(block.clone()).await.unwrap();
+    }
+    other_writer.store_tail().await.unwrap();
+    upload_tail(&mut writer, &store, &history.blocks[3..5]).await;
+    upload_tail(&mut writer, &store, &history.blocks[5..]).await;
+    assert_eq!(read_tail(&history, &store).await, (7, Vec::new()));
 }

@@ -29,6 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// Without a block for this long, the open window may have become the only copy of its blocks.
 const TAIL_DELAY: Duration = Duration::from_secs(2);
+/// While blocks arrive, none waits longer for its upload. At the reference load a segment fills sooner.
+const MAX_UPLOAD_DELAY: Duration = Duration::from_secs(4);
 /// While no block arrives, the tail is read back at this interval.
 const TAIL_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// While no source has the next block, the validators' configuration proofs are compared this often.
@@ -235,15 +237,17 @@ async fn write_blocks(
         let Some(block) = block else { return Ok(()) };
         tail_delay = TAIL_DELAY;
         let (header, end) = (block.record.header.clone(), context.archive.get_end());
-        context.store_configurations().await?;
+        context.store_configurations(header.height).await?;
         if is_approved_by_recovery(&block.record) {
             remove_discarded_data(context, &mut tail, &block.record).await?;
         }
         writer.append_block(block).await?;
-        // Its proof is stored at once, and a chain recovery needs the block of every proof.
+        // A chain recovery needs the block of every stored proof.
         if header.next_configuration_hash != header.configuration_hash {
-            try_store_tail(writer).await?;
+            writer.store_tail().await?;
+            context.store_configurations(header.height.add_blocks(1)).await?;
         }
+        writer.start_tail_upload(MAX_UPLOAD_DELAY).await?;
         if context.archive.get_end() != end {
             context.record_result("write blocks", Ok::<_, Infallible>(()));
         }
@@ -307,11 +311,13 @@ impl Context {
         )
     }
 
-    /// Stores the configuration proofs that the sources have supplied.
-    pub(super) async fn store_configurations(&self) -> Result<(), ArchiveError> {
-        let known = self.client.get_known_configurations();
-        if known.get_proofs().len() > self.archive.get_configurations().get_proofs().len() {
-            self.archive.store_configurations(known.get_proofs()).await?;
+    /// Stores the known configuration proofs whose blocks are archived, or below `height`.
+    pub(super) async fn store_configurations(&self, height: Height) -> Result<(), ArchiveError> {
+        let (known, end) = (self.client.get_known_configurations(), self.archive.get_end());
+        let height = height.max(end.last_height.add_blocks(1));
+        let count = known.get_proofs().partition_point(|proof| proof.block.header.height < height);
+        if count > self.archive.get_configurations().get_proofs().len() {
+            self.archive.store_configurations(&known.get_proofs()[..count]).await?;
         }
         Ok(())
     }

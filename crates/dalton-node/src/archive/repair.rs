@@ -52,7 +52,7 @@ async fn rebuild_window(context: &Context, number: WindowNumber) -> Result<(), R
     while let Some(height) = repair.add_stored_blocks().await? {
         match source.read_certified_block(height).await {
             Ok(block) => {
-                context.store_configurations().await?;
+                context.store_configurations(block.record.header.height).await?;
                 repair.add_block(block).await?;
             }
             Err(_) if repair.infer_end().await? => {}

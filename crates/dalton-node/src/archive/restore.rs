@@ -41,7 +41,11 @@ pub async fn restore_validator(
     let credentials = (!discards_unstored_updates).then(|| load_credentials(&all_proofs[..]));
     let credentials = credentials.transpose()?;
     let mut tail = archive.read_tail().await?;
-    let (last_height, mut errors) = (tail.get_last_header().height, tail.take_errors());
+    // Reading from `tail` can advance the archive's end.
+    let (end_height, mut errors) = (archive.get_end().last_height, tail.take_errors());
+    // A chain recovery approves the later blocks again, because it must discard what their votes certify.
+    let (last_height, _) = tail.find_certified_heights().await?;
+    let end_height = end_height.min(last_height);
     let (stored, unstored) =
         all_proofs.split_at(all_proofs.partition_point(|it| it.block.header.height <= last_height));
     let unstored_update_heights = unstored.iter().map(|it| it.block.header.height).collect();
@@ -55,7 +59,6 @@ pub async fn restore_validator(
     let snapshot_height = snapshot.as_ref().map_or(Height(0), |(height, _)| *height);
     // Consensus needs the recent blocks at the snapshot, and the one before them. Archive nodes need
     // the blocks after their last window from the validators.
-    let end_height = archive.get_end().last_height;
     let first_height = match snapshot_height.min(end_height) {
         Height(0) => Height(1),
         height => {
@@ -74,7 +77,9 @@ pub async fn restore_validator(
     }
     if first_height <= end_height {
         let mut blocks = archive.stream_blocks(first_height).await?;
-        while let Some(block) = blocks.try_next().await? {
+        while let Some(block) = blocks.try_next().await?
+            && block.record.header.height <= end_height
+        {
             storage.store_block(block);
         }
     }

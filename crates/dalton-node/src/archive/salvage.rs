@@ -56,7 +56,7 @@ pub async fn salvage_window(
             for gap in writer.list_gaps().into_iter().filter(|gap| gap.end > first_header.time_ms) {
                 reader.select_period(gap);
                 while let Some(block) = reader.read_block().await? {
-                    context.store_configurations().await?;
+                    context.store_configurations(block.record.header.height).await?;
                     writer.add_block(block).await?;
                 }
             }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_archive::{Archive, Store};
+use dalton_bft::recovery::BlockId;
 use dalton_client::files::{self, AnyCertificate};
 use dalton_types::{
     Batch, BatchId, BlockHeader, BlockRecord, BlockVotes, CertifiedHeader, ChainContext,
@@ -16,7 +17,7 @@ use dalton_types::{
     Vote, VoteTarget, decode, encode,
 };
 
-use super::execution::MAX_CHAIN_LENGTH;
+use super::execution::{MAX_CHAIN_LENGTH, get_block_id};
 use super::{RecoveryError, Result};
 
 const MAX_FILE_BYTES: u64 = 4 << 30;
@@ -91,6 +92,10 @@ pub struct RecoveryEvidence {
     pub(super) records: Vec<BlockRecord>,
     pub(super) proposals: Vec<Proposal>,
     pub(super) batches: BTreeMap<BatchId, Arc<Batch>>,
+    /// An archive's last blocks whose commit votes are for a block that it lacks. They are among
+    /// `proposals`, and the recovery must keep them.
+    #[borsh(skip)]
+    pub(super) required_blocks: Vec<BlockId>,
 }
 
 impl RecoveryFile for RecoveryEvidence {
@@ -113,6 +118,7 @@ impl RecoveryEvidence {
         merge_items(&mut self.certificates, other.certificates);
         merge_items(&mut self.records, other.records);
         merge_items(&mut self.proposals, other.proposals);
+        merge_items(&mut self.required_blocks, other.required_blocks);
         self.add_batches(other.batches.into_values());
     }
 
@@ -167,16 +173,24 @@ impl RecoveryEvidence {
         if let Some(error) = tail.take_errors().into_iter().next() {
             return Err(error.into());
         }
-        let last_height = tail.get_last_header().height;
-        for height in last_height.subtract_blocks(TAIL_BLOCK_COUNT).0 + 1..=last_height.0 {
+        let (last_height, end) = (tail.get_last_header().height, archive.get_end());
+        let (complete_height, certified_height) = tail.find_certified_heights().await?;
+        for height in complete_height.subtract_blocks(TAIL_BLOCK_COUNT).0 + 1..=complete_height.0 {
             let block = tail.read_block(Height(height)).await?;
             self.add_block(&block);
             merge_items(&mut self.certificates, [get_certified_header(&block.record)]);
         }
+        for height in (complete_height.0 + 1..=last_height.0).map(Height) {
+            let block = tail.read_block(height).await?;
+            let BlockRecord { header, time_votes, .. } = &block.record;
+            let (parent_hash, time_votes) = (header.parent_hash, time_votes.clone());
+            merge_items(&mut self.proposals, [Proposal { height, parent_hash, time_votes }]);
+            self.add_batches(block.batches.iter().cloned());
+            self.required_blocks.push(get_block_id(header));
+        }
         // Only a later block commits a window.
-        let ends_with_window =
-            last_height > Height(0) && last_height == archive.get_end().last_height;
-        Ok(ends_with_window.then(|| last_height.add_blocks(1)))
+        let ends_with_window = last_height > Height(0) && last_height == end.last_height;
+        Ok((ends_with_window || certified_height > last_height).then(|| last_height.add_blocks(1)))
     }
 }
 

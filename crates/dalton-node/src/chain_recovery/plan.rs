@@ -92,6 +92,13 @@ impl LocalValidator {
         let stored = self.ledger.get_height();
         let chain = (surviving.select_chain())
             .map_err(|height| RecoveryError::MissingCertifiedBlock { height, stored })?;
+        for id @ &(height, hash) in &evidence.required_blocks {
+            if height > stored && !chain.blocks.contains(id) {
+                return Err(RecoveryError::MissingCertifiedBlock { height, stored });
+            } else if self.find_header(height)?.is_some_and(|header| header.get_hash() != hash) {
+                return Err(RecoveryError::ConflictingCertificate(height));
+            }
+        }
 
         let reports = verify_reports(context, &self.recovered.recent_blocks, evidence)?;
         let tip = chain.blocks.last().map(|id| &blocks[id]);

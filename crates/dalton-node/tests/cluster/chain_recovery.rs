@@ -20,6 +20,9 @@ use crate::harness::{
 };
 use crate::interception::{assert_log_is_kept, drop_events, replace_actions};
 
+/// The first epoch after a recovery in epoch 0.
+const RECOVERED_EPOCH: Epoch = Epoch(1_000_000);
+
 fn copy_file<File: RecoveryFile>(file: &File) -> File {
     decode(&encode(file)).unwrap()
 }
@@ -51,7 +54,7 @@ impl Cluster {
         propose_recovery(&self.configs[indexes.start], self.export_reports(indexes)).unwrap().0
     }
 
-    fn approve_recovery(
+    pub fn approve_recovery(
         &self,
         index: usize,
         proposal: &RecoveryProposal,
@@ -73,7 +76,7 @@ impl Cluster {
         .sign_approval(round)
     }
 
-    fn install_proposal(
+    pub fn install_proposal(
         &self,
         index: usize,
         proposal: &RecoveryProposal,
@@ -83,7 +86,7 @@ impl Cluster {
     }
 
     /// Each start blocks until the validators have exchanged the commit votes of their recovery.
-    fn start_installed_nodes(&mut self, indexes: Range<usize>) {
+    pub fn start_installed_nodes(&mut self, indexes: Range<usize>) {
         let starts = Vec::from_iter(indexes.map(|index| (index, self.spawn_start(index))));
         for (index, start) in starts {
             self.nodes[index] = Some(start.join().unwrap().unwrap());
@@ -320,7 +323,7 @@ async fn a_prepared_block_that_ends_its_epoch_commits() {
     assert_eq!((parent.ends_epoch, parent.epoch, last.epoch), (true, Epoch(0), Epoch(1)));
     cluster.approve_and_install(0..3, &proposal);
     cluster.start_nodes(1..4).await;
-    assert!(cluster.commit_transfers(1).await[0].1.block.header.epoch >= Epoch(2));
+    assert!(cluster.commit_transfers(1).await[0].1.block.header.epoch > RECOVERED_EPOCH);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -340,7 +343,7 @@ async fn a_prepared_block_is_discarded_only_if_every_copy_is_damaged() {
     cluster.start_nodes(0..4).await;
     let certificate = commit_transaction(&cluster.create_client(), transfer).await;
     assert!(certificate.block.header.height > proposal.headers.last().unwrap().height);
-    cluster.wait_for_status(3, |status| status.is_voting && status.epoch > Epoch(1)).await;
+    cluster.wait_for_status(3, |status| status.is_voting && status.epoch > RECOVERED_EPOCH).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -517,7 +520,7 @@ async fn a_validator_that_has_installed_an_abandoned_proposal_follows_the_commit
         cluster.install_proposal(index, &second, &approvals).unwrap();
     }
     cluster.start_installed_nodes(0..4);
-    cluster.wait_for_status(3, |status| status.is_voting && status.epoch > Epoch(1)).await;
+    cluster.wait_for_status(3, |status| status.is_voting && status.epoch > RECOVERED_EPOCH).await;
 }
 
 #[test]
@@ -796,8 +799,7 @@ async fn a_validator_halts_if_a_recovery_has_discarded_its_configuration() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "votes of the discarded epoch stop the recovered chain")]
-async fn known_issue_votes_of_a_discarded_epoch_do_not_stop_the_recovered_chain() {
+async fn votes_of_a_discarded_epoch_do_not_stop_the_recovered_chain() {
     let mut cluster = Cluster::start(4).await;
     let change = ConfigurationChange::SetStake { index: ValidatorIndex(0), stake: Stake(2) };
     commit_transaction(&cluster.create_client(), cluster.sign_update(change)).await;
@@ -806,11 +808,49 @@ async fn known_issue_votes_of_a_discarded_epoch_do_not_stop_the_recovered_chain(
     cluster.stop_running_nodes();
     (0..3).for_each(|index| cluster.delete_data_directory(index));
     cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
-    // Both chains are in epoch 1. Validator 3 holds a vote of at least one of these two.
+    // Validator 3 holds a vote of epoch 1 of at least one of these two.
     [3, 0, 1].into_iter().for_each(|index| cluster.start_node(index, None));
     cluster.wait_for_failure(3).await;
     cluster.stop_running_nodes();
     let reports = cluster.export_reports(0..2).reports;
     let keeps_logs = reports.iter().all(|(report, _)| report.reporter.has_log);
     assert!(keeps_logs, "votes of the discarded epoch stop the recovered chain");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_proofs_of_a_discarded_branch_do_not_extend_the_recovered_chain() {
+    let mut cluster = Cluster::start(4).await;
+    let client = cluster.create_client();
+    // Like an update of the archives, each leaves the validators and the parameters as they are.
+    for _ in 0..2 {
+        let change = ConfigurationChange::SetRecoveryLeaders { indexes: Vec::new() };
+        cluster.commit_update(&client, vec![change]).await;
+    }
+    cluster.wait_for_status(3, |status| status.configuration_number == 2).await;
+    cluster.stop_running_nodes();
+    (0..3).for_each(|index| cluster.delete_data_directory(index));
+    cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
+    cluster.start_nodes(0..3).await;
+    let (_, certificate) = cluster.commit_transfers(1).await.remove(0);
+    let mut chain = ConfigurationChain::new(cluster.chain.context.clone());
+    chain.append_proofs(&certificate.configurations).unwrap();
+    assert!(chain.append_proofs(cluster.configurations.get_chain().get_proofs()).is_err());
+
+    cluster.start_node(3, None);
+    let error = cluster.wait_for_failure(3).await.to_string();
+    assert!(error.contains("recovery has discarded it"), "{error}");
+    cluster.commit_transfers(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_that_have_all_lost_their_logs_stay_in_one_view() {
+    let mut cluster = Cluster::create(4, |_| {});
+    for index in 0..4 {
+        cluster.delete_data_directory(index);
+        cluster.start_node(index, None);
+    }
+    cluster.wait_for_status(0, |status| status.view > View(0)).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let view = cluster.wait_for_status(0, |_| true).await.view;
+    assert!(view < View(10), "{view}");
 }

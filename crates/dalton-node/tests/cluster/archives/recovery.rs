@@ -1,5 +1,7 @@
 //! Archives in a chain recovery.
 
+mod random;
+
 use dalton_node::chain_recovery::{RecoveryError, propose_recovery};
 use dalton_types::{CommitProof, CommittedBlock, Digest, Phase, ValidatorIndex, View};
 
@@ -321,6 +323,44 @@ async fn a_recovery_discards_an_unstored_update_only_if_the_restore_omits_its_pr
     assert_eq!(proposal.headers[0].height, last_height.add_blocks(1));
     fixture.cluster.approve_and_install(0..3, &proposal);
     fixture.cluster.start_nodes(0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_node_stores_no_configuration_proof_before_its_block() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    let store = fixture.archives[0].config.store.create_store(fixture.directory.path()).unwrap();
+    let context = fixture.cluster.chain.context.clone();
+    dalton_archive::Archive::open_or_create(store, context, MAX_WINDOW_MS).await.unwrap();
+    // A dangling link lists as empty, and fails every write.
+    std::os::unix::fs::symlink("absent/tails", fixture.get_path("a/tails")).unwrap();
+    let height = fixture.cluster.commit_transfers(1).await[0].1.block.header.height;
+    fixture.start_archive(0);
+    fixture
+        .wait_for_archive(0, |status| {
+            status.followed_height >= height
+                || status.failures.iter().any(|it| it.contains("write blocks"))
+        })
+        .await;
+    assert!(fixture.open_store(0).await.get_configurations().get_proofs().is_empty());
+
+    fs::remove_file(fixture.get_path("a/tails")).unwrap();
+    fixture.wait_for_archive(0, |status| status.followed_height >= height).await;
+    assert_eq!(fixture.open_store(0).await.get_configurations().get_proofs().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_archive_node_stores_its_unfinished_segment_while_the_chain_advances() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    fixture.start_archive(0);
+    // One stall of the chain, or the end of the window, would store one of them.
+    for _ in 0..3 {
+        let height = fixture.cluster.commit_transfers(1).await[0].1.block.header.height;
+        wait_until(async || {
+            let tail = fixture.open_store(0).await.read_tail().await.unwrap();
+            tail.get_last_header().height >= height
+        })
+        .await;
+    }
 }
 
 /// A kill leaves the store as it is at that moment.
