@@ -13,6 +13,7 @@ use dalton_types::{
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
+use tokio::sync::Mutex;
 
 use crate::block_check::{check_parent, verify_votes};
 use crate::layout::{
@@ -51,6 +52,8 @@ pub struct Tail {
     reached_heights: BTreeMap<Path, Height>,
     damaged_paths: BTreeSet<Path>,
     errors: Vec<ArchiveError>,
+    /// The latest scan after one of `paths` has disappeared.
+    rescan: Mutex<Option<Box<Tail>>>,
 }
 
 /// Returns whether validators have certified `record` offline, as part of a chain recovery. Such a
@@ -94,6 +97,7 @@ impl Archive {
             reached_heights: BTreeMap::new(),
             damaged_paths: BTreeSet::new(),
             errors: Vec::new(),
+            rescan: Mutex::default(),
         };
         while let Some(result) = scans.next().await {
             match result {
@@ -330,20 +334,36 @@ impl Tail {
 
     /// Reads and verifies a block through [`Self::get_last_header`], also an archived one.
     pub async fn read_block(&self, height: Height) -> Result<Arc<CommittedBlock>> {
+        let index = height.0.checked_sub(self.parent.height.0 + 1);
+        let header = index.and_then(|index| self.headers.get(index as usize));
+        let error = match self.read_scanned_block(height).await {
+            Err(error) if error.is_damage() && header.is_some() => error,
+            result => return result,
+        };
+        // A running writer deletes the tails that a later tail or a window has replaced.
+        let mut rescan = self.rescan.lock().await;
+        for is_outdated in [false, true] {
+            if is_outdated {
+                self.archive.refresh_end().await?;
+                *rescan = Some(self.archive.read_tail().await?.into());
+            }
+            if let Some(tail) = rescan.as_ref().filter(|it| height <= it.get_last_header().height)
+                && let Some(block) = ignore_damage(tail.read_scanned_block(height).await)?
+                && Some(&block.record.header) == header
+            {
+                return Ok(block);
+            }
+        }
+        Err(error)
+    }
+
+    async fn read_scanned_block(&self, height: Height) -> Result<Arc<CommittedBlock>> {
         if height <= self.parent.height || height > self.get_last_header().height {
             return self.archive.read_block(height).await;
         }
         let index = (height.0 - self.parent.height.0 - 1) as usize;
         let parent = index.checked_sub(1).map_or(&self.parent, |index| &self.headers[index]);
-        let mut block = self.find_child(&self.archive, parent).await?;
-        // A running writer deletes the tails of each window that it commits.
-        if block.is_none()
-            && (height <= self.archive.get_end().last_height
-                || height <= self.archive.refresh_end().await?.last_height)
-        {
-            block = Some(self.archive.read_block(height).await?)
-                .filter(|block| block.record.header == self.headers[index]);
-        }
+        let block = self.find_child(&self.archive, parent).await?;
         let path = &self.frames[&height][0].path;
         block.ok_or_else(|| create_block_error(path, height, "it fails its verification"))
     }

@@ -212,11 +212,18 @@ async fn incremental_tails_hold_each_block_once_until_their_window_commits() {
         tail_bytes.extend(store.read_object(&path).await);
     }
     let tail = history.open_archive(&store).await.read_tail().await.unwrap();
+    history.add_transfers(2 * WINDOW_MS + 9000, 1);
+    writer.append_block(history.blocks[7].clone()).await.unwrap();
+    writer.store_tail().await.unwrap();
+    assert_eq!(store.list_paths("tails").await.len(), 1);
+    assert_eq!(tail.read_block(Height(2)).await.unwrap().record, history.blocks[1].record);
 
     history.add_transfers(3 * WINDOW_MS, 1);
-    writer.append_block(history.blocks[7].clone()).await.unwrap();
+    writer.append_block(history.blocks[8].clone()).await.unwrap();
     assert_eq!(store.list_paths("tails").await, []);
-    assert_eq!(store.read_object(&store.list_paths("segments").await[1]).await, tail_bytes);
+    assert!(
+        store.read_object(&store.list_paths("segments").await[1]).await.starts_with(&tail_bytes)
+    );
     // A restore reads its blocks long after its scan.
     for expected in &history.blocks[..7] {
         let header = &expected.record.header;
