@@ -14,3 +14,7 @@ Waiting for the whole partition would let a slow store stop pruning.
 failed that block, and asked for it first from then on. It now compares ids.
 
 **Tests.** `the_partitions_hold_each_stored_height_once` and `a_reply_can_have_another_copy_of_the_transaction`. Neither case was run on processes.
+
+`known_issue_the_partitions_hold_each_height_after_a_pause_of_pruning` is an expected failure for the large partition.
+
+**Deleting a store.** A full verification of the remaining store before `validator submit` would take the scrub's 30 days at the reference size, and damage after an object's turn would still be unknown. So it was not built.

@@ -13,3 +13,7 @@
 **Cost.** None. Validators that approve one proposal must run the same release, as before.
 
 **A related fault,** which a tester found by reading. The recovery block records each lost disk as a rejoin, and ignored a refusal by the rejoin backoff. Those shares then counted as available when a validator was removed. From rules version 5 a recovery ends the backoff first. Test: `shares_that_a_recovery_reports_lost_count_as_lost_also_during_a_rejoin_backoff`.
+
+**Open: an unreported loss.** If a key is lost only together with the disk of a validator that sent no report, the recovery cannot void its auctions: that disk may return intact. Its later `Rejoin` does not show the loss either, because
+a validator with a damaged log and intact shares sends the same. Voiding on it would repeat this bug. So the reshare stays pending, and validators are not ready, until those auctions are cancelled or time out. A fix needs a new operation that reports lost shares.
+`known_issue_validators_become_ready_after_an_unreported_loss_of_a_sealing_key` is an expected failure.

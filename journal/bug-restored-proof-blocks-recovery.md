@@ -15,3 +15,12 @@
 **A flaky test.** `an_archive_node_stops_if_its_last_block_is_below_a_recovery_and_not_its_ancestor` failed once in its set-up with `OutsideTerm`: the header that it alters was that of the archive's registration. It now commits a transfer first.
 
 **Cost.** One write of up to 32 MiB per update. After the flag, an archive that holds the discarded proof needs an empty store.
+
+## The order of the two writes
+
+The node now stores a proof only after the tail with its block, and none that is ahead of the blocks that it follows. A kill between the two leaves a block without its proof, which a validator derives from the block.
+So only a store of 0.5.0, a damaged one or one that was repaired from a later store needs the flag.
+
+**Test.** `an_archive_node_stores_no_configuration_proof_before_its_block`.
+
+**Cost.** The store of a lagging node no longer shows that a later update exists.

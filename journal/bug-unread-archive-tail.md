@@ -25,5 +25,4 @@ decode whole, and one whose name or blocks lie above a gap. The scrub, the resto
 **Cost.** A stop takes up to 5 s if the store hangs, and writes up to 32 MiB. A start, and a retry after a failed write, read the stored part of the open window: up to 1.2 GB at 40,000 tx/s.
 
 **Limits.** A writer uploads four segments at once, so a listing can show a gap that is about to close. The scrub reports nothing if the objects change during its scan.
-A killed node still loses its unfinished segment. That matters only if every validator loses its disk at the same time. Periodic tails would shorten the
-period without ending it, and would nearly double the storage of a bucket with a default retention, so they were not built.
+A killed node lost its unfinished segment, until [periodic tails](bug-killed-archive-loses-segment.md).

@@ -21,3 +21,6 @@
 **Cost.** Two peer messages and one small file per recovery. A validator that passes a recovery by catch-up rebuilds its ledger once.
 
 **Open.** Offline, a checkpoint refutes a discarded certificate only from the recovery block's parent up, because it holds no lower header. Until a returning validator hears of the recovery, it serves its blocks, though it is not ready.
+
+Neither can be closed without a cost. A validator that has heard nothing since its last block has the state of one in a partition, which must serve its blocks. And a checkpoint holds the same proofs whether such a certificate was kept or discarded,
+so refusing it would also refuse the kept certificates of those 125 heights. Proofs with the ancestry would change every certificate's format. `known_issue_a_checkpoint_refutes_each_block_that_a_recovery_has_discarded` is an expected failure.

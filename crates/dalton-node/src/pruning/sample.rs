@@ -215,6 +215,18 @@ mod tests {
         }
     }
 
+    /// That many become prunable at once after a pause of five minutes.
+    #[test]
+    #[should_panic(expected = "no partition holds")]
+    fn known_issue_the_partitions_hold_each_height_after_a_pause_of_pruning() {
+        let spans = [1..1000, 1001..2000];
+        let list_heights = |index| list_partition_heights(&spans, Partition { index, count: 4 });
+        let heights = BTreeSet::from_iter((0..4).flat_map(list_heights));
+        for height in spans.iter().cloned().flatten().map(Height) {
+            assert!(heights.contains(&height), "no partition holds block {height}");
+        }
+    }
+
     #[test]
     fn a_reply_can_have_another_copy_of_the_transaction() {
         let chain = TestChain::new(&[1; 4], 2);

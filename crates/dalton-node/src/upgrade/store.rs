@@ -140,7 +140,14 @@ impl ReleaseStore {
         let previous = self
             .find_binary(PREVIOUS_LINK)
             .filter(|it| it.release < running && is_early(it.release));
-        self.find_binary(CURRENT_LINK).filter(|it| it.release > running).or(previous)
+        self.find_binary(CURRENT_LINK).filter(|it| it.release > running).or_else(|| {
+            previous.inspect(|StoredBinary { release, .. }| {
+                tracing::warn!(
+                    "release {release} runs until the switch; to run release {running} on a halted \
+                     chain, first run `dalton node stage --remove` on every validator"
+                )
+            })
+        })
     }
 
     fn activate_release(&self, release: Release) -> Result<StoredBinary, UpgradeError> {

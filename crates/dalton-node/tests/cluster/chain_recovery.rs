@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use dalton_client::files;
+use dalton_client::{Outcome, files};
 use dalton_consensus::Message;
 use dalton_ledger::Ledger;
 use dalton_node::chain_recovery::*;
@@ -19,6 +19,7 @@ use crate::harness::{
     Cluster, assert_same_position, commit_transaction, get_unix_time_ms, wait_until,
 };
 use crate::interception::{assert_log_is_kept, drop_events, replace_actions};
+use crate::membership::create_restake;
 
 /// The first epoch after a recovery in epoch 0.
 const RECOVERED_EPOCH: Epoch = Epoch(1_000_000);
@@ -853,4 +854,31 @@ async fn validators_that_have_all_lost_their_logs_stay_in_one_view() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     let view = cluster.wait_for_status(0, |_| true).await.view;
     assert!(view < View(10), "{view}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the discarded branch commits")]
+async fn known_issue_the_keys_of_a_discarded_update_commit_nothing() {
+    let mut cluster = Cluster::start(4).await;
+    let client = cluster.create_client();
+    cluster.add_standbys(&client, 4..5).await;
+    cluster.commit_update(&client, vec![create_restake(4, 100)]).await;
+    cluster.wait_for_status(4, |status| status.configuration_number == 2).await;
+    cluster.stop_running_nodes();
+    (0..4).for_each(|index| cluster.delete_data_directory(index));
+    cluster.approve_and_install(0..4, &cluster.propose_from_reports(0..4));
+    cluster.start_node(4, None);
+    let (client, transfer) = (cluster.create_client(), cluster.sign_transfer(1));
+    let outcome = client.submit(transfer).await;
+    assert!(!matches!(outcome, Ok(Outcome::Committed(_))), "the discarded branch commits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the recovered chain accepts the discarded block")]
+async fn known_issue_a_checkpoint_refutes_each_block_that_a_recovery_has_discarded() {
+    let cluster = Cluster::recover_above_absent_validator(false).await;
+    let chain = cluster.create_client().get_current_configurations().await.unwrap();
+    let (report, _) = cluster.export_reports(3..4).reports.remove(0);
+    let result = chain.check_consistency(&[], &report.last_block.unwrap().header);
+    assert!(result.is_err(), "the recovered chain accepts the discarded block");
 }

@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -411,4 +413,33 @@ async fn a_validator_knows_its_lag_although_only_later_validators_are_running() 
     cluster.configs[3].endpoints = cluster.list_running_endpoints();
     cluster.start_node(3, Some(wrap_validator));
     await_with_timeout(witnessed_height.wait_for(|&height| height >= proven_height)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_at_an_earlier_configuration_survives_the_messages_of_added_validators() {
+    let mut cluster = Cluster::start(4).await;
+    let client = cluster.create_client();
+    cluster.stop_node(3);
+    cluster.add_standbys(&client, 4..7).await;
+    cluster.commit_update(&client, (4..7).map(|index| create_restake(index, 1)).collect()).await;
+    let load = Load::start(&cluster);
+    let message_count = Arc::new(AtomicUsize::new(0));
+    let observed_count = message_count.clone();
+    // It learns the configurations, but no block, until the added validators have sent that many.
+    let delay_blocks = drop_events(move |_, event| match event {
+        Event::Message { message: PeerMessage::Consensus(Message::Block(_)), .. } => {
+            observed_count.load(Relaxed) < 1000
+        }
+        Event::Message { sender, .. } => {
+            observed_count.fetch_add((sender.0 >= 4).into(), Relaxed);
+            false
+        }
+        _ => false,
+    });
+    cluster.start_node(3, Some(delay_blocks));
+    wait_until(async || message_count.load(Relaxed) >= 1000).await;
+    cluster
+        .wait_for_status(3, |status| status.is_available && status.configuration_number == 2)
+        .await;
+    load.stop().await;
 }

@@ -377,3 +377,32 @@ async fn known_issue_a_killed_archive_node_has_stored_each_block_that_it_followe
         assert!(tail.get_last_header().height >= height, "the store lacks the followed block");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the lost key's reshare keeps the validator from being ready")]
+async fn known_issue_validators_become_ready_after_an_unreported_loss_of_a_sealing_key() {
+    // The ledger reveals the share of a validator that was slow during the key's generation.
+    let mut fixture = loop {
+        let mut fixture = Fixture::create(&[], MAX_WINDOW_MS, false).await;
+        fixture.create_auction().await;
+        let cluster = &mut fixture.cluster;
+        cluster.stop_node(3);
+        let height = cluster.commit_transfers(1).await[0].1.block.header.height;
+        cluster.wait_for_height(0, height).await;
+        cluster.stop_running_nodes();
+        (2..4).for_each(|index| cluster.delete_data_directory(index));
+        (0..3).for_each(|index| cluster.start_node(index, None));
+        cluster.wait_for_height(2, height).await;
+        cluster.stop_running_nodes();
+        if !cluster.propose_from_reports(0..4).recovery.lost_sealing_keys.is_empty() {
+            break fixture;
+        }
+    };
+    let cluster = &mut fixture.cluster;
+    cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
+    cluster.start_nodes(0..VALIDATOR_COUNT).await;
+    cluster.wait_for_status(3, |status| status.is_voting).await;
+    let wait_until_ready = cluster.wait_for_status(0, |status| !status.is_rejoining);
+    let result = tokio::time::timeout(Duration::from_secs(20), wait_until_ready).await;
+    assert!(result.is_ok(), "the lost key's reshare keeps the validator from being ready");
+}

@@ -248,3 +248,15 @@ fn a_staged_release_that_is_started_before_its_switch_runs_the_previous_one() {
         fixture.read_log(1).contains("upgrade the remote validator")
     });
 }
+
+#[test]
+#[should_panic(expected = "the installed release runs the previous one")]
+fn known_issue_a_staged_release_that_all_install_on_a_halted_chain_runs_itself() {
+    let mut fixture = Fixture::start();
+    fixture.prepare_switch([NEXT_BUILD; 4]);
+    fixture.testnet.stop_all().unwrap();
+    (0..4).for_each(|index| fixture.start_validator(index, NEXT_BUILD));
+    fixture.wait_until_committing();
+    let has_switched = fixture.read_log(0).contains("switching release");
+    assert!(!has_switched, "the installed release runs the previous one");
+}

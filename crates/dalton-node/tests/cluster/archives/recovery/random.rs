@@ -92,7 +92,7 @@ impl Fixture {
     }
 
     /// Returns an auction with one bid, once the validators have a sealing key.
-    async fn create_auction(&self) -> AuctionId {
+    pub(super) async fn create_auction(&self) -> AuctionId {
         let mut auction = None;
         wait_until(async || {
             let terms = create_auction_terms(get_unix_time_ms().add_ms(HOUR_MS)).into();

@@ -1,0 +1,13 @@
+# A switch could halt the chain with `f` liars
+
+**Found by** [an independent model check](scheduled-upgrade-check.md), by reading.
+
+**Cause.** The ledger schedules a release that 54 of 64 have staged. The others exit at the switch, so if 21 have only claimed the release, no quorum remains.
+
+**Fix.** `validator submit` and `transaction submit` refuse the update unless every voting validator has staged. `--force` accepts the risk, as for other updates that can halt the chain.
+
+**Rejected.** The same rule in the ledger: one lost or lying validator could then cancel every schedule.
+
+**Test.** `a_validator_without_the_release_loses_nothing_and_catches_up_once_it_is_staged` now expects the refusal first.
+
+**Cost.** An upgrade with a validator down needs `--force`, or its stake set to 0. A program that submits the update itself gets no check.
