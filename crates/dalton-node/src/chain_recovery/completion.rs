@@ -5,6 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::UdpSocket;
+use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use dalton_network::{Network, NetworkEvent};
@@ -18,6 +20,7 @@ use dalton_validator::PeerMessage;
 use super::install::{Installation, PendingRecovery};
 use super::{RecoveryError, RecoveryFile, Result};
 use crate::NodeConfig;
+use crate::membership::Membership;
 use crate::peers::send_message;
 use crate::proof_exchange::ProofExchange;
 
@@ -90,7 +93,19 @@ impl VoteExchange {
         let (network, events) = ProofExchange { config, private_key, peer_socket }
             .connect_peers(membership.linked_context.clone(), membership.peer_addresses.clone())?;
         let (mut resend_at, mut warn_at) = (Instant::now(), Instant::now() + WARNING_INTERVAL);
+        let (mut known_count, mut fetch) =
+            (None, None::<JoinHandle<Option<Arc<ConfigurationChain>>>>);
         while !self.installation.is_certified() && !self.is_obsolete() {
+            if let Some(Ok(Some(chain))) =
+                fetch.take_if(|it| it.is_finished()).map(JoinHandle::join)
+            {
+                self.append_proofs(chain.get_proofs());
+                continue;
+            }
+            let chain = self.installation.local.membership.configurations.get_chain();
+            if known_count.replace(chain.get_proofs().len()) != known_count {
+                self.update_links(config, &network, &chain)?;
+            }
             if Instant::now() >= resend_at {
                 self.send_votes(&network, None);
                 resend_at = Instant::now() + RESEND_INTERVAL;
@@ -103,6 +118,7 @@ impl VoteExchange {
                     "waiting until a quorum has installed the same recovery and round, and has started"
                 );
                 warn_at = Instant::now() + WARNING_INTERVAL;
+                fetch = fetch.or_else(|| self.start_fetch(config));
             }
             match events.recv_timeout(RESEND_INTERVAL) {
                 Ok(NetworkEvent::Connected(peer)) => self.send_votes(&network, Some(peer)),
@@ -116,6 +132,37 @@ impl VoteExchange {
             }
         }
         Ok(())
+    }
+
+    /// Follows the updates after the recovery, which can replace every key and address. Until there
+    /// is one, waiting peers still use the keys from before the proposal.
+    fn update_links(
+        &self,
+        config: &NodeConfig,
+        network: &Network,
+        chain: &ConfigurationChain,
+    ) -> Result<()> {
+        network.set_configuration_proofs(chain.get_proofs());
+        if self.list_new_proofs(chain).len() > self.list_changes().len() {
+            let addresses =
+                config.list_peer_addresses(chain, self.installation.local.identity.index)?;
+            network.set_validators(&chain.get_latest().validators, &addresses)?;
+        }
+        Ok(())
+    }
+
+    /// Asks `endpoints` for proofs, in case no peer is at a known address.
+    fn start_fetch(
+        &self,
+        config: &NodeConfig,
+    ) -> Option<JoinHandle<Option<Arc<ConfigurationChain>>>> {
+        let (config, identity) = (config.clone(), self.installation.local.identity.clone());
+        let fetch_proofs = move || {
+            let public_key = identity.signer.get_public_key();
+            let membership = Membership::load_latest(&config, identity.context, public_key).ok()?;
+            Some(membership.configurations.get_chain())
+        };
+        std::thread::Builder::new().spawn(fetch_proofs).ok()
     }
 
     /// A peer that has finished sends no votes, but serves the blocks with their proofs.

@@ -1,6 +1,7 @@
 //! The rules of a chain recovery. `dalton/tests/cli/chain_recover.rs` runs the whole drill.
 
 use std::fs;
+use std::net::UdpSocket;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -881,4 +882,65 @@ async fn known_issue_a_checkpoint_refutes_each_block_that_a_recovery_has_discard
     let (report, _) = cluster.export_reports(3..4).reports.remove(0);
     let result = chain.check_consistency(&[], &report.last_block.unwrap().header);
     assert!(result.is_err(), "the recovered chain accepts the discarded block");
+}
+
+impl Cluster {
+    /// All four install a recovery, and all but the last start.
+    async fn start_without_last_installer() -> Self {
+        let mut cluster = Self::create(4, |_| {});
+        let proposal = cluster.propose_from_reports(0..4);
+        let approvals = [0, 1, 2].map(|index| cluster.approve_recovery(index, &proposal).unwrap());
+        for index in 0..4 {
+            cluster.install_proposal(index, &proposal, &approvals).unwrap();
+        }
+        cluster.start_installed_nodes(0..3);
+        cluster.commit_transfers(1).await;
+        cluster.configurations.fetch_from_endpoints(cluster.list_running_endpoints()).await;
+        cluster
+    }
+
+    async fn assert_last_installer_votes(&mut self) {
+        let start = self.spawn_start(3);
+        wait_until(async || start.is_finished()).await;
+        self.nodes[3] = Some(start.join().unwrap().unwrap());
+        self.stop_node(0);
+        self.commit_transfers(1).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_installer_follows_the_rotation_of_every_other_key() {
+    let mut cluster = Cluster::start_without_last_installer().await;
+    for index in 0..3 {
+        let key = PrivateKey::generate();
+        let (validator, public_key) = (ValidatorIndex(index as u16), key.get_public_key());
+        let change = ConfigurationChange::RotateKey { index: validator, public_key };
+        cluster.commit_update(&cluster.create_client(), vec![change]).await;
+        cluster.wait_for_failure(index).await;
+        cluster.replace_key(index, key);
+        cluster.start_nodes(index..index + 1).await;
+    }
+    cluster.assert_last_installer_votes().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_installer_learns_the_addresses_of_its_peers_from_its_endpoints() {
+    let mut cluster = Cluster::start_without_last_installer().await;
+    let create_change = |(index, config): (u16, &dalton_node::NodeConfig)| {
+        let [peer, client] =
+            [config.peer_listen_address, config.client_listen_address].map(|it| it.to_string());
+        let addresses = ValidatorAddresses { peer, client };
+        ConfigurationChange::SetAddresses { index: ValidatorIndex(index), addresses }
+    };
+    let changes = (0..3).zip(&cluster.configs).map(create_change).collect();
+    cluster.commit_update(&cluster.create_client(), changes).await;
+    // No peer dials it, and it knows only their previous addresses.
+    let unused_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let _previous_socket =
+        std::mem::replace(&mut cluster.peer_sockets[3], UdpSocket::bind("127.0.0.1:0").unwrap());
+    cluster.configs[3].endpoints = cluster.list_running_endpoints();
+    for peer in &mut cluster.configs[3].peers {
+        peer.address = unused_socket.local_addr().unwrap().to_string();
+    }
+    cluster.assert_last_installer_votes().await;
 }

@@ -1,0 +1,11 @@
+# A validator that started late after `install` waited forever
+
+**Found by** an independent model tester, on processes.
+
+**Symptom.** The others finished the recovery and then rotated their keys. The late validator kept waiting for commit votes, also after a restart.
+
+**Cause.** The exchange of commit votes linked to the stored configuration only. It handled proofs from the relay, but never enabled the relay, and asked no endpoint.
+
+**Fix.** It uses the relay, asks its endpoints every 10 s, and links to the latest configuration once that is past the recovery.
+
+**Tests.** `a_late_installer_follows_the_rotation_of_every_other_key` and `a_late_installer_learns_the_addresses_of_its_peers_from_its_endpoints`.
