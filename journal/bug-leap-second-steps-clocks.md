@@ -29,7 +29,7 @@ Keeping the cap removed, as for undisciplined sources, was rejected without a tr
 
 The fix above left two cases, in which only `f` running stake has a source without the step.
 
-**A forward step while a validator is down (open).** Too few synchronized peers remained to refute the jump. I first took this for unfixable, because the probes equal those of a
+**A forward step while a validator is down ([since fixed](#one-rule-for-both-directions) for a leap second).** Too few synchronized peers remained to refute the jump. I first took this for unfixable, because the probes equal those of a
 suspension in which the remaining witness lies. But that needs more than `f` honest stake to stop together, and the kernel reports a suspension in `CLOCK_BOOTTIME`.
 So I also discounted a jump if the monotonic clocks of a quorum had kept their offsets, the kernel reported none, and the cap let the clock stay.
 That [ignored repairs](bug-repair-taken-for-leap-second.md), and is undone. A tester showed the same case with a step of 550 ms.
@@ -42,7 +42,7 @@ machine's uptime. Trusting it whenever a quorum's measurements match the stored 
 **Tests.** `restart_of_all_stepped_validators_after_a_leap_second_moves_no_clock` was seen to fail before.
 `suspension_of_a_quorum_is_not_taken_for_a_leap_second` and `stored_measurements_do_not_outlast_a_repair_of_the_source` guard the opposite cases.
 
-**Expected to fail:** `known_issue_forward_leap_second_steps_clocks_while_a_validator_is_down`, `known_issue_forward_step_of_550_ms_steps_clocks_while_a_validator_is_down` and,
+**Expected to fail** at that time: a forward leap second, `known_issue_forward_step_of_550_ms_steps_clocks_while_a_validator_is_down` and,
 for the cost of the first fix, `known_issue_backward_repair_by_a_leap_second_is_slewed_with_one_validator_down_and_one_faulty`.
 
 ## What no fix can close
@@ -99,3 +99,31 @@ So a repair that the missing validator saw before it went down pauses nothing, a
 
 Calibration version 4 stores those offsets. Without them a restart would have to doubt every stored witness, which halts again, or trust each, which decides an ambiguous step for the old time.
 `constant_source_errors_pause_no_clock_while_one_validator_is_down` failed before, and `restart_does_not_decide_an_ambiguous_step` guards the opposite case.
+
+## One rule for both directions
+
+An independent model tester showed the forward case on four processes: with one validator down, a leap second on two sources made a timely bid late.
+
+**The promises conflict for a step of exactly one second.** A is down, and the sources of C and D step by `s`. C receives the same messages in these executions:
+
+1. It is a repair, and B is Byzantine. Every honest source is accurate, so C must sign the new time or none.
+2. It is a fault of both sources, and B is honest. The quorum is connected, so C must sign.
+3. It is a fault of C's source alone, and D is Byzantine.
+
+So the clocks must follow every `s`, which contradicts "a leap second steps no clock" in the second execution, and "one source's jump is ignored" in the third.
+The first and third need more than `f` faulty stake, but the bound of 50 ms does not exclude that.
+
+**Fix** (`may_be_leap_second`). The size decides. A step of 1 s, within the 40 ms by which accurate sources differ, is a leap second in both directions: the validator claims no jump, and stopped peers still refute it.
+Every other step is followed. Before, the clocks deferred every backward step of up to 1.1 s and no forward one, so the repairs that liars can delay shrink from a range of 1 s to two of 80 ms, plus the link's round trip.
+
+**Cost.** In the first execution with `s` of +1 s, the clocks now stay 1 s late and approach their sources at 2 ms/s, so a late bid can count. The same holds if all running machines are suspended for 1 s.
+Three tests had that size. Two became expected failures with their limits unchanged, and gained passing cases on both sides of it. The third, which has no liar, now steps by 900 ms.
+A faulty backward step of under 0.96 s is now followed until the [missing validator returns](bug-backward-step-outlasts-downtime.md).
+
+**Failed attempt.** I applied the rule to steps of every size. That passed the expected failures for a step of 550 ms and for a jump that a liar confirms, and failed ten tests.
+After a repair by 3 s in either direction, one liar kept the clocks 2,985 ms off.
+
+**Tests**, seen to fail before: `forward_leap_second_steps_no_clock_while_a_validator_is_down` and `clocks_follow_a_repair_that_is_smaller_or_larger_than_a_leap_second`.
+
+**Expected to fail:** `known_issue_forward_repair_by_a_leap_second_is_slewed_with_one_validator_down_and_one_faulty`, its backward counterpart,
+`known_issue_suspension_of_a_quorum_for_1_s_is_taken_for_a_leap_second` and `known_issue_forward_step_of_550_ms_steps_clocks_while_a_validator_is_down`.

@@ -17,7 +17,7 @@ Stepping to the median alone left 12 of 1,500 seeds split. In most, some validat
 2. It is a repair that the honest B misses. The quorum is connected, so C must sign.
 3. It is a fault of both sources, or of C's alone and D is Byzantine. An honest source is 3 s off, so the bound of 50 ms does not apply.
 
-Only the new time keeps both promises, and in the third execution it is 3 s late. The same argument makes the clocks follow a forward leap second on two of three running sources.
+Only the new time keeps both promises, and in the third execution it is 3 s late.
 
 **Tests** in `dalton-clock/tests/mesh`: `bare_quorum_agrees_on_the_time_of_two_repaired_sources_also_after_a_restart`, `clocks_follow_a_backward_repair_with_one_validator_down_and_one_faulty`,
 `halves_that_aligned_to_different_times_agree_again` and the seeded `connected_clocks_agree_10_s_after_any_source_history`. They replace two tests that required the pause.
@@ -27,6 +27,4 @@ Only the new time keeps both promises, and in the third execution it is 3 s late
 
 The first of them also checked the recovery after the validator's return, and the mark hid [a regression](bug-backward-step-outlasts-downtime.md).
 
-**Open.** Seed 971 fails, and none of 3,000 that guided no fix. On a chain whose drift start is a month old, validators restart with wrong sources and with stored corrections that are minutes apart.
-Those that are ahead of the last block sign nothing while the others may be attesting, which by the code lasts 22 s from a start. A split is detected only among clocks that sign.
-`known_issue_restart_with_wrong_sources_and_different_corrections_delays_the_signing` is expected to fail.
+The split rule had [two flaws of its own](bug-split-rule-misses-clocks.md), and a [leap second](bug-leap-second-steps-clocks.md#one-rule-for-both-directions) is no longer followed.

@@ -9,7 +9,9 @@ Three clocks were 150 ms slow, and a late bid counted.
 
 **Fix** (`gap_check.rs`). The check keeps an earlier interval while that, widened by 200 ppm of its age, is narrower than the current one and consistent with it.
 
-**What remains.** Changes that are minutes apart pass: the false proof of 118 ms does after about 6 minutes. `known_issue_route_changes_15_minutes_apart_move_undisciplined_clocks` is expected to fail.
+That alone let the false proof of 118 ms pass after about 6 minutes. Drift moves both ends of the wider interval, so the earlier one now ages only by the movement of those ends.
+
+**What remains.** Delays that vary by over 70 ms between the two changes let it age at the full rate.
 Discarding the calibration whenever a round trip shrinks across a gap was rejected without a trial: congestion before an outage would then erase a true proof of drift.
 
-**Test.** `route_changes_at_two_restarts_lift_no_cap` in `dalton-clock/tests/mesh/cap.rs` failed before.
+**Test.** `route_changes_at_two_restarts_lift_no_cap` in `dalton-clock/tests/mesh/cap.rs` failed before. Its changes are up to 10 hours apart.

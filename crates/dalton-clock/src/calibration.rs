@@ -5,6 +5,7 @@ use dalton_types::{ClockReading, Digest, SourceTime, ValidatorIndex};
 
 use crate::cap::MAX_SOURCE_ERROR;
 use crate::interval::{Interval, Nanoseconds, saturate_to_i64};
+use crate::link::Sample;
 use crate::minimum_delays::MinimumDelays;
 use crate::source_record::{Baseline, SourceRecord};
 
@@ -21,16 +22,42 @@ enum VersionedState {
     V3(CalibrationState, SourceCheckpoint) = 3,
     /// Adds each link's `exchanged_source_offset`.
     V4(CalibrationState, SourceCheckpoint, Vec<Nanoseconds>) = 4,
-    /// Adds each link's last calibrated interval.
-    V5(CalibrationState, SourceCheckpoint, Vec<Nanoseconds>, Vec<Option<StoredInterval>>) = 5,
+    V5(CalibrationState, SourceCheckpoint, Vec<Nanoseconds>, StoredSamples) = 5,
 }
 
-/// Calibrated bounds on a peer's source minus this validator's.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredSamples {
+    /// Per validator, the last calibrated bounds on its source minus this validator's.
+    pub intervals: Vec<Option<StoredInterval>>,
+    /// The corrected clock before a backward step, minus the source.
+    pub previous_time: Option<StoredInterval>,
+}
+
+/// The stored form of a [`Sample`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredInterval {
     pub bounds_ns: [i64; 2],
     /// By the source, because no other clock outlasts a reboot.
     pub measured_at: SourceTime,
+}
+
+impl StoredInterval {
+    /// `source_offset` is source minus monotonic time.
+    pub fn from_sample(Sample { bounds, taken_at }: Sample, source_offset: Nanoseconds) -> Self {
+        Self {
+            bounds_ns: [bounds.lower, bounds.upper].map(saturate_to_i64),
+            measured_at: SourceTime(saturate_to_i64(taken_at + source_offset)),
+        }
+    }
+
+    pub fn to_sample(self, now: ClockReading) -> Sample {
+        let [lower, upper] = self.bounds_ns.map(Nanoseconds::from);
+        let age = (Nanoseconds::from(now.source.0) - Nanoseconds::from(self.measured_at.0)).max(0);
+        Sample {
+            bounds: Interval { lower, upper },
+            taken_at: Nanoseconds::from(now.monotonic.0) - age,
+        }
+    }
 }
 
 /// The source clocks when a calibration was taken.
@@ -99,9 +126,9 @@ impl Calibration {
         state: CalibrationState,
         checkpoint: SourceCheckpoint,
         exchanged_offsets: Vec<Nanoseconds>,
-        intervals: Vec<Option<StoredInterval>>,
+        samples: StoredSamples,
     ) -> Self {
-        Self(VersionedState::V5(state, checkpoint, exchanged_offsets, intervals))
+        Self(VersionedState::V5(state, checkpoint, exchanged_offsets, samples))
     }
 
     /// Returns `None` for the versions before 3.
@@ -123,9 +150,9 @@ impl Calibration {
         offsets.get(peer.to_usize()).copied()
     }
 
-    /// Returns one element per validator, or none for the versions before 5.
-    pub(crate) fn get_intervals(&self) -> &[Option<StoredInterval>] {
-        if let VersionedState::V5(.., intervals) = &self.0 { intervals } else { &[] }
+    /// Returns `None` for the versions before 5.
+    pub(crate) fn get_samples(&self) -> Option<&StoredSamples> {
+        if let VersionedState::V5(.., samples) = &self.0 { Some(samples) } else { None }
     }
 
     pub(crate) fn into_state(self) -> CalibrationState {

@@ -16,6 +16,9 @@ use crate::source_record::SourceRecord;
 const WINDOW: Duration = Duration::from_secs(10);
 /// A larger movement of the measured offset within a [`WINDOW`] is neither drift nor noise.
 const MAX_DRIFT_PER_WINDOW: Nanoseconds = 4 * MILLISECOND;
+/// In this time, sources that drift apart by 111 ppm move by [`MAX_DRIFT_PER_WINDOW`]. A faster
+/// slew is an adjustment.
+const ADJUSTMENT_WINDOW: Duration = Duration::from_secs(36);
 
 /// The best calibration of a link, before any decrease of a delay.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +26,8 @@ struct BestCalibration {
     delays: MinimumDelays,
     /// The signed sum of the later movements that were too fast for drift.
     net_shift: Nanoseconds,
+    /// The signed sum of the later adjustments. `net_shift` misses the slow ones.
+    net_adjustment: Nanoseconds,
     window_start: MonotonicTime,
     /// The midpoint of the hard interval at `window_start`.
     start_offset: Nanoseconds,
@@ -44,7 +49,7 @@ pub(crate) struct DelayShifts {
     /// [`Measurement::source_shift`] when both sources were last disciplined.
     disciplined_source_shift: Option<Nanoseconds>,
     /// [`Measurement::source_shift`] and the midpoint of the hard interval after the last adjustment,
-    /// or at most a [`WINDOW`] ago, and when they were measured.
+    /// or at most an [`ADJUSTMENT_WINDOW`] ago, and when they were measured.
     previous_offsets: Option<([Nanoseconds; 2], MonotonicTime)>,
 }
 
@@ -64,7 +69,7 @@ impl DelayShifts {
         }
         let adjustment = self.measure_adjustment(measurement, now);
         if let Some(delays) = &mut record.minimum_delays {
-            self.restore_delays(delays, measurement, now);
+            self.restore_delays(delays, measurement, adjustment, now);
             // A calibration that only assumed accurate sources may include an error that `adjustment`
             // has repaired, unless the hard interval refutes that.
             let proven_offset = delays.narrow_bounds(measurement.source_bounds).get_proven_offset();
@@ -97,7 +102,7 @@ impl DelayShifts {
         let changes = [offsets[0] - previous[0], offsets[1] - previous[1]];
         let common_change = 0.clamp(changes[0].min(changes[1]), changes[0].max(changes[1]));
         let is_adjustment = common_change.abs() > MAX_DRIFT_PER_WINDOW;
-        if is_adjustment || now >= measured_at + WINDOW {
+        if is_adjustment || now >= measured_at + ADJUSTMENT_WINDOW {
             self.previous_offsets = Some((offsets, now));
         }
         if is_adjustment { common_change } else { 0 }
@@ -108,6 +113,7 @@ impl DelayShifts {
         &mut self,
         delays: &mut MinimumDelays,
         measurement: &Measurement,
+        adjustment: Nanoseconds,
         now: MonotonicTime,
     ) {
         let offset = measurement.source_bounds.get_midpoint();
@@ -115,9 +121,11 @@ impl DelayShifts {
         let best = self.best.get_or_insert(BestCalibration {
             delays: *delays,
             net_shift: 0,
+            net_adjustment: 0,
             window_start: now,
             start_offset: offset,
         });
+        best.net_adjustment += adjustment;
         if now < best.window_start + WINDOW {
             return;
         }
@@ -126,7 +134,8 @@ impl DelayShifts {
         if movement.abs() > MAX_DRIFT_PER_WINDOW {
             best.net_shift += movement;
         }
-        let restored = best.delays.apply_shift(best.net_shift).apply_decrease(measurement);
+        let shift = best.net_shift.abs().max(best.net_adjustment.abs());
+        let restored = best.delays.apply_shift(shift).apply_decrease(measurement);
         if restored.is_better_than(*delays) {
             *delays = restored;
         }

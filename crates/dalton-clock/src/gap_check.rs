@@ -10,7 +10,7 @@ use dalton_types::MonotonicTime;
 
 use crate::delay_shifts::has_adjusted_source;
 use crate::interval::{Interval, Nanoseconds};
-use crate::link::{Measurement, Sample};
+use crate::link::{MONOTONIC_DRIFT_DIVISOR, Measurement, Sample};
 
 /// The first samples after a gap may have queued, and are then too wide to show a shift.
 const CHECK_DURATION: Duration = Duration::from_secs(10);
@@ -19,6 +19,8 @@ const CHECK_DURATION: Duration = Duration::from_secs(10);
 pub(crate) struct GapCheck {
     /// The last calibrated interval that needed no check, or an earlier one that is still narrower.
     pub sample: Option<Sample>,
+    /// The first wider interval that has not replaced `sample`, and the age of `sample` at that time.
+    wider_interval: Option<(Interval, Nanoseconds)>,
     /// The link's `reachable_since` at the previous measurement.
     reachable_since: Option<MonotonicTime>,
     /// The end of the running check, and [`Measurement::source_shift`] at its start.
@@ -52,11 +54,25 @@ impl GapCheck {
                     && bounds.intersect_with(calibrated_bounds).get_width() > 0
                     && bounds.extend_to_zero().clamp_value(offset) == offset
             });
-            if !is_earlier_better {
+            if is_earlier_better {
+                self.limit_sample_age(calibrated_bounds, now);
+            } else {
                 self.sample = Some(Sample { bounds: calibrated_bounds, taken_at: now.0.into() });
+                self.wider_interval = None;
             }
             return false;
         }
         earlier_bounds.is_some_and(|bounds| bounds.extend_to_zero().clamp_value(offset) != offset)
+    }
+
+    /// Drift moves both ends of an interval. So while the link is measured, `sample` ages only by the
+    /// drift that the movement of the wider interval `bounds` shows.
+    fn limit_sample_age(&mut self, bounds: Interval, now: MonotonicTime) {
+        let Some(sample) = &mut self.sample else { return };
+        let now = Nanoseconds::from(now.0);
+        let (first, age) = *self.wider_interval.get_or_insert((bounds, now - sample.taken_at));
+        let movement = (bounds.lower - first.lower).abs().max((bounds.upper - first.upper).abs());
+        let max_age = age + movement * Nanoseconds::from(MONOTONIC_DRIFT_DIVISOR);
+        sample.taken_at = sample.taken_at.max(now - max_age);
     }
 }

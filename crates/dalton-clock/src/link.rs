@@ -44,6 +44,10 @@ pub(crate) struct Sample {
 }
 
 impl Sample {
+    pub fn shift_by(self, offset: Nanoseconds) -> Self {
+        Self { bounds: self.bounds.shift_by(offset), ..self }
+    }
+
     /// Widens the bounds by the drift until `now`. Returns `None` if they are over `max_age_ns` old.
     pub fn extrapolate_bounds(self, now: MonotonicTime, max_age_ns: u64) -> Option<Interval> {
         let age_ns = u64::try_from((Nanoseconds::from(now.0) - self.taken_at).max(0)).ok()?;

@@ -31,17 +31,22 @@ impl Survey<'_> {
         self.sum_stake() >= self.validators.get_quorum_stake()
     }
 
-    /// Returns whether a quorum signs timestamps, but each such quorum includes a clock that is proven
-    /// further from this one than accurate sources allow.
-    pub fn is_split(&self) -> bool {
-        let has_quorum_within = |max_offset: Nanoseconds| {
-            let offsets = (self.offsets.iter()).filter(|it| {
-                it.is_synchronized && it.bounds.get_proven_offset().abs() <= max_offset
-            });
+    /// Returns whether the clocks that satisfy `is_counted` are a quorum, but no such quorum agrees: each
+    /// includes a clock that is proven further from this one than accurate sources allow, and none
+    /// is estimated to be that close together. A quorum that agrees without this clock will not move.
+    pub fn is_split(&self, is_counted: fn(&PeerOffset) -> bool) -> bool {
+        let has_quorum_with = |predicate: &dyn Fn(&PeerOffset) -> bool| {
+            let offsets = self.offsets.iter().filter(|it| is_counted(it) && predicate(it));
             self.validators.sum_stake(offsets.map(|it| it.validator))
                 >= self.validators.get_quorum_stake()
         };
-        has_quorum_within(Nanoseconds::MAX) && !has_quorum_within(MAX_HONEST_SPREAD)
+        has_quorum_with(&|_| true)
+            && !has_quorum_with(&|it| it.bounds.get_proven_offset().abs() <= MAX_HONEST_SPREAD)
+            && !self.offsets.iter().any(|first| {
+                has_quorum_with(&|it| {
+                    (0..=MAX_HONEST_SPREAD).contains(&(it.estimate - first.estimate))
+                })
+            })
     }
 
     /// With a quorum, the median lies between two honest estimates.

@@ -3,6 +3,7 @@
 mod accusations;
 mod alignment;
 mod persistence;
+mod previous_time;
 mod reporting;
 mod source_range;
 mod source_steps;
@@ -17,8 +18,10 @@ use dalton_types::{
 };
 
 use self::persistence::MIN_CALIBRATION_INTERVAL;
+use self::previous_time::PreviousTime;
+use self::source_steps::may_be_leap_second;
 use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
-use crate::cap::{BASE_CAP, Cap, has_recorded_witness, is_disciplined};
+use crate::cap::{BASE_CAP, Cap, MAX_HONEST_SPREAD, has_recorded_witness, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
 use crate::link::{ClockOffsets, Link, Measurement, has_delayed_echo};
@@ -45,6 +48,8 @@ const MAX_SLEW: Nanoseconds = 4 * MILLISECOND;
 const ALIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a common change of the sources, every clock that will step by itself does so in this time.
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A clock that has aligned can still sign nothing, if it risks a conviction. Any other aligns in this time.
+const UNSYNCHRONIZED_SPLIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connected peer answers a probe within this time: a long round trip.
 const PROBE_REPLY_TIMEOUT: Duration = Duration::from_millis(400);
 /// Peers keep their connections through a shorter stop of the monotonic clock.
@@ -85,12 +90,14 @@ enum State {
 
 /// A validator's corrected clock.
 ///
-/// Four invariants hold in every state:
+/// Six invariants hold in every state:
 ///
 /// 1. Before its first alignment it follows its source (`follow_source`).
 /// 2. Only evidence about the sources as they are now lifts its cap (`DelayShifts` and `GapCheck`).
 /// 3. It is within its unlifted cap or the range of the reachable sources (`restrict_to_source_range`).
-/// 4. Clocks that are too far apart for a quorum move to a common time (`Survey::is_split`).
+/// 4. Clocks that are too far apart for a quorum move to a common time (`detect_split`).
+/// 5. An unreachable peer refutes a later step of the source only if it is a leap second (`may_be_leap_second`).
+/// 6. A backward step that only the absence of peers allowed ends with their return (`restore_previous_time`).
 ///
 /// These rules move it:
 ///
@@ -105,8 +112,6 @@ enum State {
 ///   stake is proven to have, unless two honest sources are proven to be over 40 ms apart. Then it
 ///   may move as much further as sources can have drifted, or any distance if one has a fault.
 /// - **Source steps.** A step of the source moves no clock while more than `f` stake contradicts it.
-/// - **Last block.** A clock that is over 1.1 s behind it steps to a later time that the sources of
-///   more than `f` stake have.
 /// - **Holdover.** Without a quorum it runs on the monotonic clock, and signs for at most 10 s
 ///   unless its source is known to be accurate.
 #[derive(Debug)]
@@ -137,6 +142,7 @@ pub struct Clock {
     is_ahead_of_quorum: bool,
     /// Since when every evaluation has found the clocks split. See [`Survey::is_split`].
     split_since: Option<MonotonicTime>,
+    previous_time: Option<PreviousTime>,
     committed: CommittedClockState,
     /// The last attestation or step, or the start, because the previous process may have made one.
     attested_at: MonotonicTime,
@@ -185,6 +191,7 @@ impl Clock {
             last_quorum_at: now.monotonic,
             is_ahead_of_quorum: false,
             split_since: None,
+            previous_time: None,
             committed: CommittedClockState {
                 time_ms: genesis_ms,
                 anchor: None,
@@ -300,7 +307,6 @@ impl Clock {
         received_at: ClockReading,
     ) -> bool {
         let own = self.get_own_offsets(received_at);
-        let is_halted = self.is_behind_last_block(0, received_at);
         let Some(link) = self.links.get_mut(peer.to_usize()).filter(|_| peer != self.index) else {
             return false;
         };
@@ -312,7 +318,9 @@ impl Clock {
         {
             link.exchanged_source_offset = bounds.get_proven_offset();
         }
-        let is_waiting = self.state != State::Tracking || self.is_ahead_of_quorum || is_halted;
+        let is_waiting = self.state != State::Tracking
+            || self.is_ahead_of_quorum
+            || self.previous_time.is_some();
         if is_waiting && !was_fresh && link.is_fresh(received_at.monotonic) {
             self.next_evaluation = MonotonicTime(0);
         }
@@ -411,9 +419,13 @@ impl Clock {
     }
 
     /// A jump that only brings a lagging source back to the corrected clock is not time lost in a
-    /// stop, so this validator never claims a time beyond the cap ahead of its source.
+    /// stop, so this validator never claims a time beyond the cap ahead of its source. Nor does it
+    /// claim a leap second.
     fn record_pause(&mut self, source_jump: Nanoseconds, own: ClockOffsets) {
-        let max_jump = own.source + BASE_CAP - own.corrected - self.get_source_jump();
+        let max_jump = match may_be_leap_second(Interval::from_point(source_jump)) {
+            true => 0,
+            false => own.source + BASE_CAP - own.corrected - self.get_source_jump(),
+        };
         let source_jump = source_jump.min(max_jump).max(0);
         self.state = State::Paused { source_jump: self.get_source_jump() + source_jump };
     }
@@ -448,8 +460,7 @@ impl Clock {
             .shift_by(shift);
         let allowed_moves = self.keep_proven_correction(allowed_moves, now);
 
-        self.split_since = survey.is_split().then(|| self.split_since.unwrap_or(now.monotonic));
-        let is_split = self.split_since.is_some_and(|since| now.monotonic >= since + SPLIT_TIMEOUT);
+        let is_split = self.detect_split(&survey, now.monotonic);
 
         if !survey.has_quorum() {
             self.max_alignment_deadline = None;
@@ -462,6 +473,7 @@ impl Clock {
             self.restrict_to_source_range(allowed_moves, &measurements, is_split, now);
         let allowed_moves =
             self.advance_past_last_block(allowed_moves, &measurements, &survey, now);
+        let allowed_moves = self.restore_previous_time(allowed_moves, &measurements, now);
         let has_stepped = if self.state == State::Tracking {
             self.correct_proven_skew(allowed_moves, now)
                 || self.track_peers(survey, allowed_moves, is_split, now)
@@ -470,6 +482,13 @@ impl Clock {
             self.align_clock(&survey, allowed_moves, now)
         };
         let step = self.get_own_offsets(now).corrected - own.corrected;
+        if step < -MAX_HONEST_SPREAD {
+            match is_starting {
+                // This validator's return may be making the others revert a step.
+                true => self.next_evaluation = now.monotonic + PROBE_REPLY_TIMEOUT,
+                false => self.record_previous_time(own.corrected, &measurements, now),
+            }
+        }
         // A provisional clock may rest on a stored correction, so only its source confirms a time.
         let confirming = measurements.iter().filter(|(_, peer)| {
             let source_upper = peer.source_bounds.upper + own.source - own.corrected;
@@ -482,6 +501,16 @@ impl Clock {
         has_stepped
     }
 
+    /// Returns whether the clocks have been split for longer than their own steps need.
+    fn detect_split(&mut self, survey: &Survey, now: MonotonicTime) -> bool {
+        let timeout = match survey.is_split(|offset| offset.is_synchronized) {
+            true => Some(SPLIT_TIMEOUT),
+            false => survey.is_split(|_| true).then_some(UNSYNCHRONIZED_SPLIT_TIMEOUT),
+        };
+        self.split_since = timeout.map(|_| self.split_since.unwrap_or(now));
+        self.split_since.zip(timeout).is_some_and(|(since, timeout)| now >= since + timeout)
+    }
+
     /// Returns whether the clock stepped.
     fn track_peers(
         &mut self,
@@ -490,7 +519,10 @@ impl Clock {
         is_split: bool,
         now: ClockReading,
     ) -> bool {
-        survey.offsets.retain(|offset| offset.is_synchronized);
+        // The clocks that risk a conviction sign again only after the others have joined them.
+        if !is_split || survey.is_split(|offset| offset.is_synchronized) {
+            survey.offsets.retain(|offset| offset.is_synchronized);
+        }
         let mut adjustment = self.compute_slew(&survey, now);
         let has_left_median = is_split && survey.find_proven_median().abs() > STEP_THRESHOLD;
         if survey.find_proven_offset().abs() > STEP_THRESHOLD || has_left_median {

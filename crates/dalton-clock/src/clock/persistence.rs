@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use dalton_types::{ClockReading, SourceTime};
+use dalton_types::ClockReading;
 
+use super::previous_time::PreviousTime;
 use super::{Clock, MAX_SAMPLED_SOURCE_JUMP, State, get_source_offset};
-use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint, StoredInterval};
+use crate::calibration::{
+    Calibration, CalibrationState, SourceCheckpoint, StoredInterval, StoredSamples,
+};
 use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
 use crate::correction::Correction;
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
-use crate::link::Sample;
 
 /// A step of the source invalidates the stored correction, so the new one must be stored soon.
 pub(super) const MIN_CALIBRATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,12 +37,11 @@ impl Clock {
         }
         self.sources = state.sources;
         let source_offset = get_source_offset(now);
-        for (link, interval) in self.links.iter_mut().zip(calibration.get_intervals()) {
-            link.gap_check.sample =
-                interval.map(|StoredInterval { bounds_ns: [lower, upper], measured_at }| Sample {
-                    bounds: Interval { lower: lower.into(), upper: upper.into() },
-                    taken_at: Nanoseconds::from(measured_at.0.min(now.source.0)) - source_offset,
-                });
+        let samples = calibration.get_samples();
+        for (link, interval) in
+            self.links.iter_mut().zip(samples.map_or(&[][..], |it| &it.intervals))
+        {
+            link.gap_check.sample = interval.map(|interval| interval.to_sample(now));
         }
         if let Some(checkpoint) = checkpoint {
             let change = checkpoint.measure_source_change(now);
@@ -68,6 +69,10 @@ impl Clock {
                 return;
             }
         }
+        self.previous_time = samples.and_then(|it| it.previous_time).map(|stored| PreviousTime {
+            sample: stored.to_sample(now).shift_by(source_offset),
+            reversal_end: None,
+        });
         self.provisional_correction = state.correction_ns.into();
         self.correction = Correction::from_offset(source_offset + self.provisional_correction);
     }
@@ -119,18 +124,17 @@ impl Clock {
         };
         self.stored_calibration = Some((state.clone(), checkpoint.clone()));
         let exchanged_offsets = self.links.iter().map(|link| link.exchanged_source_offset);
-        let intervals = self.links.iter().map(|link| {
-            link.gap_check.sample.map(|Sample { bounds, taken_at }| StoredInterval {
-                bounds_ns: [bounds.lower, bounds.upper].map(saturate_to_i64),
-                measured_at: SourceTime(saturate_to_i64(taken_at + own.source)),
-            })
-        });
-        Some(Calibration::from_state(
-            state,
-            checkpoint,
-            exchanged_offsets.collect(),
-            intervals.collect(),
-        ))
+        let store_sample = |sample| StoredInterval::from_sample(sample, own.source);
+        let previous_time = self.previous_time.filter(|previous| previous.reversal_end.is_none());
+        let samples = StoredSamples {
+            intervals: self
+                .links
+                .iter()
+                .map(|link| link.gap_check.sample.map(store_sample))
+                .collect(),
+            previous_time: previous_time.map(|it| store_sample(it.sample.shift_by(-own.source))),
+        };
+        Some(Calibration::from_state(state, checkpoint, exchanged_offsets.collect(), samples))
     }
 }
 

@@ -8,9 +8,9 @@ use dalton_types::{ClockReading, Stake, ValidatorIndex};
 use super::Clock;
 use super::source_steps::MAX_LEAP_CORRECTION;
 use crate::cap::BASE_CAP;
-use crate::interval::{Interval, MILLISECOND, Nanoseconds};
+use crate::interval::Interval;
 use crate::link::Measurement;
-use crate::survey::{Survey, find_supported_bounds};
+use crate::survey::find_supported_bounds;
 
 impl Clock {
     /// Removes the adjustments that end outside of both the unlifted cap and the source range.
@@ -56,39 +56,8 @@ impl Clock {
         }
     }
 
-    /// Selects a time in `allowed_moves` at which the chain can commit, if this clock or the median
-    /// of `survey` is behind the last block, and the sources of more than `f` stake are after it.
-    /// One of those sources is honest. The median keeps the first clocks that step from returning.
-    pub(super) fn advance_past_last_block(
-        &self,
-        allowed_moves: Interval,
-        measurements: &[(ValidatorIndex, Measurement)],
-        survey: &Survey,
-        now: ClockReading,
-    ) -> Interval {
-        if !self.is_behind_last_block(survey.find_median().min(0), now) {
-            return allowed_moves;
-        }
-        let (validators, own) = (survey.validators, self.get_own_offsets(now));
-        let estimates = self.iter_source_estimates(measurements);
-        let witnessed =
-            find_supported_bounds(validators, estimates, validators.get_witness_stake())
-                .expect("the reachable validators are a quorum");
-        let lower = allowed_moves.clamp_value(witnessed.lower + own.source - own.corrected);
-        match self.is_behind_last_block(lower, now) {
-            true => allowed_moves,
-            false => Interval { lower, ..allowed_moves },
-        }
-    }
-
-    /// Returns whether this clock plus `offset` is over [`MAX_LEAP_CORRECTION`] before the last block.
-    pub(super) fn is_behind_last_block(&self, offset: Nanoseconds, now: ClockReading) -> bool {
-        let block_time = Nanoseconds::from(self.committed.time_ms.0) * MILLISECOND;
-        block_time - Nanoseconds::from(self.read(now).corrected.0) - MAX_LEAP_CORRECTION > offset
-    }
-
     /// Returns each reachable source minus this validator's, which is included.
-    fn iter_source_estimates(
+    pub(super) fn iter_source_estimates(
         &self,
         measurements: &[(ValidatorIndex, Measurement)],
     ) -> impl Iterator<Item = (ValidatorIndex, Interval)> + Clone {

@@ -6,11 +6,20 @@ use dalton_types::{ClockReading, ValidatorIndex};
 
 use super::{Clock, MAX_SOURCE_JUMP, State};
 use crate::cap::{BASE_CAP, MAX_HONEST_SPREAD, MAX_SOURCE_ERROR};
-use crate::interval::{Interval, MILLISECOND, Nanoseconds};
+use crate::interval::{Interval, MILLISECOND, Nanoseconds, SECOND};
 use crate::survey::{PeerOffset, Survey};
 
 /// A leap second, plus the cap and the errors of the sources.
 pub(super) const MAX_LEAP_CORRECTION: Nanoseconds = 1100 * MILLISECOND;
+
+/// Returns whether accurate sources on different sides of a leap second can have an offset in `bounds`.
+///
+/// A step of that size is taken for a leap second, and any other for a repair. While validators are
+/// down, no measurement separates the two: `journal/bug-leap-second-steps-clocks.md`.
+pub(super) fn may_be_leap_second(bounds: Interval) -> bool {
+    let bounds = bounds.widen_by(2 * MAX_SOURCE_ERROR);
+    [-SECOND, SECOND].into_iter().any(|offset| bounds.clamp_value(offset) == offset)
+}
 
 impl Clock {
     /// Bounds each peer's source minus this validator's by its last measurement, fresh or not.
@@ -29,7 +38,7 @@ impl Clock {
     /// can then move only toward its source.
     ///
     /// An unreachable peer that agreed with this source at their last exchange may have been repaired
-    /// like it, so that peer supports no more than a leap second.
+    /// like it, so that peer counts only after a leap second.
     pub(super) fn defer_move_to_cap(
         &mut self,
         allowed_moves: Interval,
@@ -44,7 +53,7 @@ impl Clock {
         let witnesses = self.iter_source_bounds(now).filter_map(|(peer, bounds)| {
             let link = &self.links[peer.to_usize()];
             let is_witness = is_proof(bounds.get_proven_offset())
-                && (correction.abs() <= MAX_LEAP_CORRECTION
+                && (correction.abs() <= MAX_LEAP_CORRECTION && may_be_leap_second(bounds)
                     || link.is_fresh(now.monotonic)
                     || is_proof(link.exchanged_source_offset));
             is_witness.then_some((peer, Reverse(bounds.lower.abs().max(bounds.upper.abs()))))

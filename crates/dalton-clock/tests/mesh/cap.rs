@@ -170,17 +170,9 @@ fn change_routes_at_two_restarts(interval_ns: i64) -> Mesh {
 
 #[test]
 fn route_changes_at_two_restarts_lift_no_cap() {
-    for interval_s in [18, 90, 200] {
+    for interval_s in [18, 90, 200, 900, 36_000] {
         assert_capped_for(&mut change_routes_at_two_restarts(interval_s * SECOND), 120 * SECOND);
     }
-}
-
-/// In 15 minutes, sources that drift apart by 200 ppm give the same measurements.
-#[test]
-#[should_panic(expected = "time_accuracy: a corrected clock is")]
-fn known_issue_route_changes_15_minutes_apart_move_undisciplined_clocks() {
-    let error_ms = change_routes_at_two_restarts(900 * SECOND).run_for(120 * SECOND).error_ms;
-    assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
 }
 
 /// The initial error of validators 0 to 2 cancels the asymmetry, so the links seem symmetric.
@@ -203,7 +195,9 @@ fn repair_sources_on_asymmetric_path(error_ms: i64, duration_ms: i64) -> Mesh {
 #[test]
 fn clocks_follow_a_repair_of_sources_behind_an_asymmetric_path() {
     for error_ms in [158_i64, 90, 70, -70, -158] {
-        for duration_ms in [1, 2000, 15_000, error_ms.abs() * 2000] {
+        for duration_ms in
+            [1, 2000, 15_000, error_ms.abs() * 2000, error_ms.abs() * 5000, error_ms.abs() * 8000]
+        {
             println!("error_ms={error_ms}, duration_ms={duration_ms}");
             let mut mesh = repair_sources_on_asymmetric_path(error_ms, duration_ms);
             assert_capped_for(&mut mesh, 120 * SECOND);
@@ -211,11 +205,11 @@ fn clocks_follow_a_repair_of_sources_behind_an_asymmetric_path() {
     }
 }
 
-/// A slew of 200 ppm is too slow to count as an adjustment.
+/// A slew of 50 ppm equals drift in every measurement.
 #[test]
 #[should_panic(expected = "time_accuracy: a corrected clock is")]
 fn known_issue_slow_repair_behind_an_asymmetric_path_leaves_clocks_off() {
-    let error_ms = repair_sources_on_asymmetric_path(158, 790_000).run_for(10 * SECOND).error_ms;
+    let error_ms = repair_sources_on_asymmetric_path(158, 3_160_000).run_for(10 * SECOND).error_ms;
     assert!(error_ms <= 50.0, "time_accuracy: a corrected clock is {error_ms:.1} ms off");
 }
 

@@ -67,7 +67,7 @@ fn start_settled_mesh(seed: u64) -> Mesh {
 #[test]
 fn paused_validator_signs_nothing_until_it_has_fresh_probes() {
     for (pause_ns, stops_monotonic) in
-        [(30 * SECOND, false), (30 * SECOND, true), (120 * MILLISECOND, true)]
+        [(30 * SECOND, false), (30 * SECOND, true), (120 * MILLISECOND, true), (SECOND, true)]
     {
         let mut mesh = start_settled_mesh(3);
         mesh.machines[0].is_paused = true;
@@ -318,36 +318,48 @@ fn backward_leap_second_steps_no_clock_while_a_validator_is_down() {
     assert_no_step_while_validators_are_down(-SECOND);
 }
 
-/// The measurements equal those of a repair of slow sources, which the clocks must follow.
 #[test]
-#[should_panic(expected = "step_counts=")]
-fn known_issue_forward_leap_second_steps_clocks_while_a_validator_is_down() {
+fn forward_leap_second_steps_no_clock_while_a_validator_is_down() {
     assert_no_step_while_validators_are_down(SECOND);
 }
 
+/// The measurements equal those of a repair of slow sources, which the clocks must follow.
 #[test]
 #[should_panic(expected = "step_counts=")]
 fn known_issue_forward_step_of_550_ms_steps_clocks_while_a_validator_is_down() {
     assert_no_step_while_validators_are_down(550 * MILLISECOND);
 }
 
-/// Validators 2 and 3 have the same measurements as in a forward leap second. Validator 1 acts as a
-/// Byzantine one that pretends to have stopped too.
-#[test]
-fn suspension_of_a_quorum_is_not_taken_for_a_leap_second() {
+/// Validators 2 and 3 have the same measurements as in a forward step of their sources. Validator 1
+/// acts as a Byzantine one that pretends to have stopped too.
+fn assert_clocks_recover_from_suspension_of_quorum(pause_ns: i64) {
     let mut mesh = start_mesh_with_leap_second(4, 0, FALSE_ERROR_NS)
         .with_byzantine_validators(1..2, Behavior::Shifted(0));
     mesh.machines[0].clock = None;
     mesh.machines.iter_mut().for_each(|machine| machine.is_paused = true);
-    mesh.run_for(SECOND);
+    mesh.run_for(pause_ns);
     for machine in &mut mesh.machines {
         machine.is_paused = false;
-        machine.monotonic_origin_ns -= SECOND;
+        machine.monotonic_origin_ns -= pause_ns;
     }
-    mesh.machines[1].behavior = Behavior::Shifted(-SECOND);
+    mesh.machines[1].behavior = Behavior::Shifted(-pause_ns);
     (1..4).for_each(|index| _ = mesh.update_clock(index));
     mesh.run_for(10 * SECOND).assert_within(10.0, 10.0);
     assert!(mesh.are_honest_synchronized());
+}
+
+#[test]
+fn suspension_of_a_quorum_is_not_taken_for_a_leap_second() {
+    for pause_ms in [550, 950, 1050, 30_000] {
+        assert_clocks_recover_from_suspension_of_quorum(pause_ms * MILLISECOND);
+    }
+}
+
+/// The measurements equal those of a leap second on half of the sources.
+#[test]
+#[should_panic(expected = "exceeds spread 10 ms or error 10 ms")]
+fn known_issue_suspension_of_a_quorum_for_1_s_is_taken_for_a_leap_second() {
+    assert_clocks_recover_from_suspension_of_quorum(SECOND);
 }
 
 #[test]

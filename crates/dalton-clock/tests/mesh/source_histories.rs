@@ -15,8 +15,6 @@ const STAKE_DISTRIBUTIONS: [&[u64]; 6] =
 /// With the drift between two corrections of the source, its error stays within 20 ms.
 const MAX_REPAIRED_ERROR_NS: i64 = 19_700_000;
 const CONVERGENCE_TIMEOUT_NS: i64 = 10 * SECOND;
-/// Runs as the expected failure below.
-const DELAYED_SIGNING_SEED: u64 = 971;
 const MAX_ERROR_MS: i64 = 50;
 /// The longest link proves no smaller offset: 163 ms of delay, and 90 ms between capped clocks.
 const MAX_SPREAD_MS: i64 = 260;
@@ -365,17 +363,31 @@ fn clocks_are_accurate_10_s_after_the_repair_of_any_source_history() {
 
 #[test]
 fn connected_clocks_agree_10_s_after_any_source_history() {
-    assert_seeds_pass(|seed| match seed {
-        DELAYED_SIGNING_SEED => Ok(()),
-        _ => check_unrepaired_history(seed),
-    });
+    assert_seeds_pass(check_unrepaired_history);
 }
 
-/// On a chain whose drift start is a month old, validators restart with stored corrections that are
-/// minutes apart. Those that are ahead of the last block sign nothing while the others may be attesting.
-/// A split is detected only among clocks that sign, so it outlasts the convergence timeout.
+/// On a chain whose drift start is old, the clocks that are far ahead of the last block sign nothing
+/// while the others may be attesting.
 #[test]
-#[should_panic(expected = "recovery: the clocks of every quorum are")]
-fn known_issue_restart_with_wrong_sources_and_different_corrections_delays_the_signing() {
-    check_unrepaired_history(DELAYED_SIGNING_SEED).unwrap();
+fn clocks_join_a_majority_that_signs_nothing() {
+    [971, 51_630, 53_457, 54_938].into_iter().try_for_each(check_unrepaired_history).unwrap();
+}
+
+#[test]
+fn no_clock_steps_to_a_later_source_while_commits_wait_for_the_last_block() {
+    check_unrepaired_history(54_571).unwrap();
+}
+
+/// Five of seven clocks agree outside of the trimmed range of the sources.
+#[test]
+fn accurate_validator_joins_a_quorum_that_agrees_without_it() {
+    check_repaired_history(66_652).unwrap();
+}
+
+/// Two wrong sources and the last measurement of a stopped validator lift the undisciplined caps. Those
+/// clocks stay 800 ms off, and the disciplined one cannot follow them.
+#[test]
+#[should_panic(expected = "no_false_penalty: accurate validator 4 is penalized")]
+fn known_issue_last_measurement_of_a_stopped_validator_convicts_an_accurate_one() {
+    check_repaired_history(74_191).unwrap();
 }
