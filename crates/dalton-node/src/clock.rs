@@ -122,6 +122,8 @@ fn read_host_clocks() -> (RawInstant, SystemTime) {
 #[derive(Default)]
 struct CloseDeadlines {
     next_deadline: Option<MonotonicTime>,
+    /// For a cutoff's close after `next_deadline`, which no repetition of that would meet.
+    cutoff_deadline: Option<MonotonicTime>,
     interval: Duration,
     last_read_at: MonotonicTime,
 }
@@ -142,7 +144,8 @@ impl CloseDeadlines {
             let interval_ns = self.interval.as_nanos() as u64;
             deadline.0 += (self.last_read_at.0 - deadline.0 + 1).next_multiple_of(interval_ns);
         }
-        Some(*deadline)
+        let cutoff_deadline = self.cutoff_deadline.filter(|&it| it > self.last_read_at);
+        cutoff_deadline.into_iter().chain([*deadline]).min()
     }
 }
 
@@ -180,10 +183,17 @@ impl CloseTimer {
         Ok(timer)
     }
 
-    pub fn set_deadline(&mut self, deadline: Option<MonotonicTime>, interval_ms: u64) {
+    /// `cutoff_deadline` must change only together with `deadline`.
+    pub fn set_deadline(
+        &mut self,
+        deadline: Option<MonotonicTime>,
+        cutoff_deadline: Option<MonotonicTime>,
+        interval_ms: u64,
+    ) {
         if std::mem::replace(&mut self.armed_deadline, deadline) != deadline {
             self.mailbox.update_state(|deadlines| {
                 deadlines.set_deadline(deadline);
+                deadlines.cutoff_deadline = cutoff_deadline;
                 deadlines.interval =
                     Duration::from_millis(interval_ms) / count_retry_periods(interval_ms) as u32;
             });
@@ -200,11 +210,25 @@ mod tests {
         let mut deadlines = CloseDeadlines {
             next_deadline: Some(MonotonicTime(1000)),
             interval: Duration::from_nanos(150),
-            last_read_at: MonotonicTime(0),
+            ..Default::default()
         };
         for (read_ns, expected_ns) in [(999, 1000), (1000, 1150), (1151, 1300), (1600, 1750)] {
             deadlines.last_read_at = MonotonicTime(read_ns);
             assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
+        }
+    }
+
+    #[test]
+    fn a_cutoff_deadline_is_due_once_between_the_repetitions() {
+        let mut deadlines = CloseDeadlines {
+            next_deadline: Some(MonotonicTime(1000)),
+            cutoff_deadline: Some(MonotonicTime(1210)),
+            interval: Duration::from_nanos(150),
+            last_read_at: MonotonicTime(0),
+        };
+        for expected_ns in [1000, 1150, 1210, 1300] {
+            assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
+            deadlines.last_read_at = MonotonicTime(expected_ns);
         }
     }
 

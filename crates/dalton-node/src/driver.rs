@@ -289,9 +289,12 @@ impl Driver {
             }
         }
         self.send_buffer.flush_if_urgent(&self.sender);
-        let parameters = &self.machine.get_validator().get_identity().context.parameters;
-        self.close_timer
-            .set_deadline(self.machine.get_close_deadline(), parameters.block_interval_ms);
+        let validator = self.machine.get_validator();
+        self.close_timer.set_deadline(
+            self.machine.get_close_deadline(),
+            validator.get_cutoff_deadline(),
+            validator.get_identity().context.parameters.block_interval_ms,
+        );
         Ok(())
     }
 }

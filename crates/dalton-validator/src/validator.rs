@@ -140,6 +140,11 @@ impl Validator {
         self.replica.find_flush_deadline()
     }
 
+    /// Returns when to read the clock for a cutoff, if the earlier [`Event::Close`] is still queued.
+    pub fn get_cutoff_deadline(&self) -> Option<MonotonicTime> {
+        self.replica.get_cutoff_deadline()
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.replica.get_status().is_stopping
     }

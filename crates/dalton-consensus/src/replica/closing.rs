@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dalton_availability::VoteKind;
 use dalton_closes::{Abstention, CloseMessage, list_unextendable_bids};
+use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::replica::{ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
     Application, BidStatement, CUTOFF_GUARD_MS, CorrectedReading, MonotonicTime, TimeReading,
@@ -12,12 +13,21 @@ use dalton_types::{
 
 use super::Replica;
 use crate::Message;
-use crate::timing::{CLOSE_DEADLINE_SLACK, MAX_QUEUE_DELAY};
+use crate::timing::{CLOSE_DEADLINE_SLACK, CUTOFF_DEADLINE_SLACK, MAX_QUEUE_DELAY};
+
+/// After a longer stall a validator signs nothing until its clock has aligned.
+const MAX_CUTOFF_DEADLINE_LEAD_MS: u64 = 1000;
 
 impl<A: Application> Replica<A> {
     /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused.
     pub fn get_close_deadline(&self) -> Option<MonotonicTime> {
         self.close_deadline
+    }
+
+    /// Returns when to read the clock for the first cutoff after the next close, in case
+    /// [`Self::handle_close`] has not been called for that close by then.
+    pub fn get_cutoff_deadline(&self) -> Option<MonotonicTime> {
+        self.close_deadline.and(self.cutoff_deadline)
     }
 
     /// Casts and returns the time vote for the last close up to `reading`, if one is due.
@@ -171,12 +181,16 @@ impl<A: Application> Replica<A> {
             self.close_deadline = None;
             return;
         }
-        let close_ms =
-            self.chain.get_schedule().find_next_close(self.time_voter.get_handled_close());
+        let schedule = self.chain.get_schedule();
+        let close_ms = schedule.find_next_close(self.time_voter.get_handled_close());
         let close_at = self.env.now.get_monotonic_time_at(close_ms);
         let tolerated = close_at..=close_at + 2 * CLOSE_DEADLINE_SLACK;
         if !self.close_deadline.is_some_and(|deadline| tolerated.contains(&deadline)) {
             self.close_deadline = Some(close_at + CLOSE_DEADLINE_SLACK);
+            let last_ms = close_ms.add_ms(MAX_CUTOFF_DEADLINE_LEAD_MS);
+            self.cutoff_deadline = iter_cutoff_closes(close_ms, last_ms, schedule.find_next_cutoff)
+                .next()
+                .map(|it| self.env.now.get_monotonic_time_at(it) + CUTOFF_DEADLINE_SLACK);
         }
     }
 

@@ -62,6 +62,7 @@ pub struct Replica<A: Application> {
     abstention: Abstention,
     skips: SkipTable,
     close_deadline: Option<MonotonicTime>,
+    cutoff_deadline: Option<MonotonicTime>,
     /// The leader of the requested view or of the next epoch. It receives every time vote in advance.
     next_leader: Option<ValidatorIndex>,
 
@@ -113,6 +114,7 @@ impl<A: Application> Replica<A> {
             skips: SkipTable::default(),
             abstention: Abstention::default(),
             close_deadline: None,
+            cutoff_deadline: None,
             next_leader: None,
             tallies: VoteTallies::new(Arc::clone(&context)),
             sent_votes: Vec::new(),

@@ -1,15 +1,17 @@
 //! Clock correction and penalties, from the lie to the status query.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use dalton_consensus::{Message, get_leader};
 use dalton_node::WrapValidator;
 use dalton_types::testing::INITIAL_BALANCE_CENTS;
 use dalton_types::*;
-use dalton_validator::{Action, Identity, PeerMessage, StateMachine};
+use dalton_validator::{Action, Event, Identity, PeerMessage, StateMachine};
 
-use crate::harness::{Cluster, wait_until};
-use crate::interception::replace_actions;
+use crate::harness::{Cluster, commit_transaction, get_unix_time_ms, wait_until};
+use crate::interception::{drop_events, replace_actions};
 
 /// Longer than any delay on a loaded test machine.
 const LIE_MS: u64 = 100_000;
@@ -135,6 +137,42 @@ async fn validator_with_a_wrong_source_is_corrected_by_its_peers() {
             && status.is_cap_lifted
             && (status.correction_ns + HOUR_NS).abs() < HOUR_NS / 100
             && status.validators.iter().all(|peer| peer.standing.penalty_count == 0)
+    })
+    .await;
+}
+
+/// On a loaded machine the close thread itself can be late, so auctions repeat until it is punctual.
+#[tokio::test(flavor = "multi_thread")]
+async fn protocol_thread_that_stalls_across_a_cutoff_still_votes_at_its_close() {
+    let interval_ms = 150;
+    let mut cluster = Cluster::create(1, |it| it.parameters.block_interval_ms = interval_ms);
+    let has_voted = Arc::new(AtomicBool::new(false));
+    let (vote_flag, mut stalled_close_ms) = (Arc::clone(&has_voted), Timestamp(0));
+    let stall_before_cutoff = drop_events(move |validator, event| {
+        let mut votes = validator.get_last_time_votes().iter();
+        vote_flag
+            .fetch_or(votes.any(|(it, _)| it.is_cutoff_vote(stalled_close_ms)), Ordering::Relaxed);
+        let Event::Close(reading) = event else { return false };
+        let now_ms = validator.get_clock().read(*reading).to_timestamp();
+        if let Some(cutoff_ms) = validator.get_ledger().find_next_cutoff(now_ms)
+            && (interval_ms / 2..interval_ms).contains(&cutoff_ms.get_ms_since(now_ms))
+        {
+            stalled_close_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
+            std::thread::sleep(Duration::from_millis(interval_ms));
+        }
+        false
+    });
+    cluster.start_node(0, Some(stall_before_cutoff));
+    let client = cluster.create_client();
+    wait_until(async || {
+        // The cutoff's close is midway between two regular ones, and each stall ends before the next.
+        let open_ms = get_unix_time_ms();
+        let cutoff_ms = Timestamp((open_ms.0 + 3000).next_multiple_of(4 * interval_ms))
+            .add_ms(interval_ms / 2 + CUTOFF_GUARD_MS);
+        let operation = Operation::AnnounceAuction { open_ms, cutoff_ms };
+        let announcement = cluster.chain.sign_operation(0, open_ms.add_ms(60_000), operation);
+        commit_transaction(&client, announcement).await;
+        has_voted.load(Ordering::Relaxed)
     })
     .await;
 }
