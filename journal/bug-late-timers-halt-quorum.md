@@ -29,7 +29,10 @@ The first version also counted closes that had failed before or during an outage
 **Cost.** A block with a late honest vote lies in the range of the honest readings, but can be as far from their median as that timer was late, plus the closes that it missed.
 No rule that commits can avoid half of that lateness. Let one of four validators be silent, two read at `t`, and one at `t + 200 ms`. If the silent one is Byzantine, the median honest reading is `t`.
 If it is honest, late and slow to be heard, and a punctual one is Byzantine, the median is `t + 200 ms`. The messages are the same, so any time is 100 ms from one of the two.
-The median of the votes can be the whole 200 ms off. `late-votes-miss-median.toml` is expected to fail.
+
+**The honest range forces the whole lateness.** The same messages also occur if the late validator is Byzantine, and the silent one is honest, punctual and slow to be heard. Every honest timestamp is then `t`, so the block's time must be `t`.
+The three must commit, because the silent one may have crashed. So the block is 200 ms from the median in the second execution above, and a midpoint would leave the honest range.
+Waiting for a later close changes nothing, since the timer is late there too. With 3 punctual, 2 late and 2 silent validators of 7, this is `late-votes-miss-median.toml`, which is expected to fail.
 
 A late vote has no age limit, so liars with one old honest late vote can date a block anywhere between it and the newest honest vote, also before a cutoff.
 Release 0.3.0 accepted any quorum of eligible votes, so it allowed the same earliest time. No late bid can count: a batch needs an honest vote that held it at a close

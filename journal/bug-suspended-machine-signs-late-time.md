@@ -48,7 +48,7 @@ The simulator gave these latencies on the reference topology, at light load and 
 | `cutoff-attack-paused`, small | 768 to 767 ms | 1,123 to **1,391 ms** | Two view changes, and two `degraded` closes |
 
 Every block would pay that for a fault in which the validator's own source is wrong, and which moves no block's time out of the other honest readings while suspended and lying stake together are at most `f`.
-It also leaves the short stops, as any rule must.
+It also leaves the short stops, as any rule must. Confirming only the readings at cutoffs was not built: the `degraded` closes in the table show that the cost is worst there.
 
 ## No rule keeps the 50 ms
 

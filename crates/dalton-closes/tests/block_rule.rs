@@ -4,9 +4,9 @@
 use dalton_closes::block_rule::{Derivation, are_votes_eligible, can_follow_parent};
 use dalton_types::testing::TestChain;
 use dalton_types::{
-    BatchId, BlockVotes, Digest, Height, MAX_SKIPS_PER_CERTIFICATE, OwnerBudgets, RulesVersion,
-    Signature, Skip, SkipCertificate, SkippedCloses, TimeReading, TimeVote, TimeVoteSet, Timestamp,
-    ValidatorIndex, VotePin,
+    BatchId, BlockVotes, ChainRecovery, Digest, Height, MAX_SKIPS_PER_CERTIFICATE, OwnerBudgets,
+    RulesVersion, Signature, Skip, SkipCertificate, SkippedCloses, TimeReading, TimeVote,
+    TimeVoteSet, Timestamp, ValidatorIndex, VotePin,
 };
 use proptest::prelude::*;
 
@@ -248,4 +248,23 @@ fn known_issue_f_liars_and_one_late_validator_skip_a_close() {
         !can_follow_parent(&chain.context, &votes, Timestamp(PARENT_MS), |_| None),
         "the close is skipped"
     );
+}
+
+#[test]
+#[should_panic(expected = "a recovery block cannot have the current time")]
+fn known_issue_recovery_block_is_dated_at_its_parent_after_any_halt() {
+    let context = TestChain::new(&[1; 4], 1).context;
+    let is_valid = |halt_ms| {
+        let recovery = ChainRecovery {
+            time_ms: Timestamp(PARENT_MS + halt_ms),
+            reporters: Vec::new(),
+            discarded_height: None,
+            lost_sealing_keys: Vec::new(),
+        };
+        let votes =
+            BlockVotes { recovery: Some(Box::new(recovery)), ..TimeVoteSet::default().into() };
+        can_follow_parent(&context, &votes, Timestamp(PARENT_MS), |_| None)
+    };
+    assert!(is_valid(1));
+    assert!(is_valid(3_600_000), "a recovery block cannot have the current time");
 }

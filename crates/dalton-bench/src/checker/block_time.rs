@@ -174,6 +174,10 @@ impl BlockTimeChecker {
             self.minority_cutoffs_ms.push(close_ms.add_ms(CUTOFF_GUARD_MS));
             Some(read_at)
         });
+        if minority_read_at.is_some() {
+            let error_ms = ReferenceTime::from_timestamp(time_ms).get_ms_since(median_read_at);
+            update_maximum(&mut context.report.minority_time_error_max_ms, error_ms.abs());
+        }
         let median_read_at = minority_read_at.unwrap_or(median_read_at);
         if find_median(plan, votes.iter(), get_close)? > time_ms && votes.iter().any(is_for_cutoff)
         {
@@ -351,6 +355,8 @@ impl BlockTimeChecker {
             if self.heights_with_bids.contains(&height) && next_status == Some(CloseStatus::Missed)
             {
                 report.minority_block_count += 1;
+                let error_ms = period.end.get_ms_since(period.start);
+                update_maximum(&mut report.minority_time_error_max_ms, error_ms);
             } else {
                 report.add_timing_violation(
                     Guarantee::MedianAccuracy,

@@ -69,6 +69,7 @@ pub struct Report {
     pub silent_validator_count: usize,
     pub untimely_block_count: u64,
     pub minority_block_count: u64,
+    pub minority_time_error_max_ms: Option<f64>,
     pub stall_count: u64,
     pub stall_max_ms: Option<f64>,
     pub slow_sync_count: u64,

@@ -1,7 +1,7 @@
 //! Validators whose quorum depends on Byzantine validators, which hide the cluster's time from them.
 
 use crate::machine::{Behavior, HOUR, MILLISECOND, SECOND};
-use crate::simulation::Mesh;
+use crate::simulation::{Mesh, to_validator};
 
 /// Returns 7 validators, of which those below `victim_count` reach only the honest validators 2
 /// and 3 and the Byzantine ones. `drifts_ppm` is for validator 0, validator 1 and the others.
@@ -112,4 +112,31 @@ fn liar_that_attests_nothing_is_penalized_after_5_hours() {
         mesh.run_for(65 * SECOND);
         assert_eq!(mesh.list_penalized(), [5, 6], "shift_ns={shift_ns}");
     }
+}
+
+/// Validator 0 has been accused for over 150 s in total. The others may be attesting until 27 s after
+/// the last block, and a timestamp could then convict it.
+#[test]
+#[should_panic(expected = "recovery: no quorum signs for")]
+fn known_issue_accumulated_accusations_delay_a_quorum_that_needs_the_accused() {
+    let mut mesh = start_mesh_with_attesters(-50);
+    mesh.run_for(5 * HOUR);
+    let is_carried_limit_reached = |mesh: &Mesh| {
+        let committed = mesh.ledger.get_clock_state(to_validator(0));
+        committed.accusation.is_some_and(|it| committed.time_ms.get_ms_since(it.start_ms) > 30_000)
+            && committed.accusation.is_some_and(|it| it.proven_ms == 0)
+    };
+    while !is_carried_limit_reached(&mesh) && mesh.now_ns < 10 * HOUR {
+        mesh.run_for(SECOND);
+    }
+    mesh.network.change_paths(|_, _, path| path.is_connected = true);
+    mesh.machines[5..].iter_mut().for_each(|machine| machine.clock = None);
+    let mut halted_ms = 0;
+    for _ in 0..600 {
+        mesh.is_committing = mesh.are_honest_synchronized();
+        halted_ms += if mesh.is_committing { 0 } else { 100 };
+        mesh.run_for(100 * MILLISECOND);
+    }
+    assert!(halted_ms <= 30_000, "the halt of {halted_ms} ms outlasts the attestations");
+    assert!(halted_ms <= 2000, "recovery: no quorum signs for {halted_ms} ms");
 }
