@@ -39,6 +39,7 @@ HISTORY_KINDS = ("transaction", "block", "content", "history", "block_at", "stre
 HEADER_TAG, INCLUDED_TAG, REFUSED_TAG, REPLY_TAG, ACCEPTED_TAG = b"\0", b"\1", b"\2", b"\3", b"\5"
 # Encodings of `Reply` and of `Refusal`.
 SIGNED, FAILED, NOT_RETAINED, QUERY_UNAVAILABLE = b"\4", b"\5", b"\5\1", b"\5\3"
+HEIGHT_NOT_REACHED, UNKNOWN_KEY, ACCOUNT_PAGE = FAILED + b"\0", FAILED + b"\4\1", b"\x0d"
 INVALID_SIGNATURE, UNKNOWN_SENDER, EXPIRED, UNAVAILABLE = b"\4", b"\5", b"\6" + bytes(8), b"\x09"
 
 

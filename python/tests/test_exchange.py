@@ -4,6 +4,7 @@ import ctypes
 import json
 import os
 import subprocess
+import sys
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -79,6 +80,17 @@ def test_open_hardware_key_admits_no_wrong_pin(
     with pytest.raises(OSError, match="PIN is incorrect"):
         PrivateKey.open_pkcs11(HSM_URI)
     sign_and_verify_transfer(hsm_key)
+
+
+@pytest.mark.usefixtures("hsm_key")
+def test_threads_open_the_first_hardware_keys_of_a_process_concurrently() -> None:
+    source = f"""
+from concurrent.futures import ThreadPoolExecutor
+from dalton_ledger import PrivateKey
+list(ThreadPoolExecutor(4).map(PrivateKey.open_pkcs11, [{HSM_URI!r}] * 4))
+"""
+    for _ in range(20):
+        subprocess.run([sys.executable, "-c", source], check=True, timeout=180)
 
 
 @pytest.mark.parametrize("is_json", [False, True])

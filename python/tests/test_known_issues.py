@@ -1,17 +1,21 @@
 """Open bugs. Only `pytest.fail` is an expected failure, so a failed assertion fails the run."""
 
 from collections.abc import Iterable
+from pathlib import Path
 
 import pytest
 
 from dalton_ledger import (
+    Client,
     Expired,
     Transaction,
 )
 from dalton_ledger.operations import Transfer
 
-from .cluster import Cluster
-from .proxy import Request, connect_through_proxies
+from .cluster import DAY_MS, Cluster, start_cluster, wait_until
+from .proxy import ACCOUNT_PAGE, Request, connect_through_proxies
+from .readers import connect_reader, wait_for_archives
+from .test_commands import run_process
 
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -34,3 +38,48 @@ def test_known_issue_each_expired_transaction_needs_its_own_requests(cluster: Cl
         assert client.submit_transactions(expired) == [Expired()] * len(expired)
     if len(kinds) > len(expired):
         pytest.fail(f"{len(expired)} expired transactions need {len(kinds)} requests")
+
+
+@expect_failure(reason="a page of the archives ends where the shortest one does")
+def test_known_issue_lying_archive_throttles_a_statement(tmp_path: Path) -> None:
+    page_count, max_page_count = 0, 200
+
+    def send_short_page(request: Request) -> Iterable[bytes]:
+        """The page is empty, and ends one position after its start."""
+        nonlocal page_count
+        if request.kind != "statement" or page_count == max_page_count:
+            return request.forward()
+        page_count += 1
+        time_ms, skipped_count = request.content[33:41], request.content[41:45]
+        cursor = time_ms + (int.from_bytes(skipped_count, "little") + 1).to_bytes(4, "little")
+        return request.create_reply(ACCOUNT_PAGE + bytes(4) + cursor + b"\0")
+
+    with start_cluster(tmp_path, "--archives", 2) as cluster:
+        *honest, lying = cluster.endpoints
+        with connect_reader(cluster, cluster.alice, send_short_page, [lying], honest) as reader:
+            transfer = reader.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
+            wait_for_archives(cluster, transfer.height)
+
+            def read_statement() -> bool:
+                assert len(reader.get_statement(cluster.alice.account, 0).lines) == 1
+                return page_count > 0
+
+            wait_until(read_statement)
+    if page_count == max_page_count:
+        pytest.fail(f"the statement waits for {page_count} empty pages of one archive")
+
+
+@expect_failure(reason="a proposal holds only the sealed payload of a bid")
+def test_known_issue_approver_cannot_see_the_amount_of_a_bid(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    auction_id = cluster.create_auction(client, DAY_MS // 4).hex()
+    options = "--amount=12300.00", "--rate=4%", "--key", cluster.directory / "alice.key"
+    for arguments in (
+        ("auction", "bid", "--auction", auction_id, *options, "--propose=bid", "--timeout=120s"),
+        ("transaction", "approve", "bid"),
+    ):
+        process = run_process(cluster, tmp_path, *arguments)
+        assert process.returncode == 0, process
+    if "12,300.00" not in process.stdout:
+        pytest.fail("`transaction approve` does not show the amount")

@@ -3,7 +3,7 @@
 //! [`Request::get_requirement`] decides before a request runs, and [`View::restrict_reply`] decides
 //! what depends on the answer. Neither has a wildcard arm, so a new variant needs a decision here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{AuctionId, LedgerEvent, Operation, PublicKey, Transaction, TransactionResult};
@@ -64,9 +64,7 @@ impl Request {
                 Requirement::Public
             }
             Self::Query { query, .. } => query.get_requirement(),
-            Self::StreamBlocks { include_entries, .. } => {
-                Query::Block { height: None, include_entries }.get_requirement()
-            }
+            Self::StreamBlocks { .. } => Requirement::Public,
             Self::StreamData { .. } => Requirement::Follower,
             Self::StreamAccount { account, .. } => Requirement::Account(account),
         }
@@ -82,18 +80,17 @@ impl Query {
             | Self::Configurations { .. }
             | Self::Archives
             | Self::ArchiveStatus
-            | Self::Block { include_entries: false, .. }
             | Self::BlockAt { .. }
             | Self::Auction { .. }
             | Self::HeldTransaction { .. }
             | Self::AuctionOutcome { bidder: None, .. } => Requirement::Public,
+            // Entries name no account, and they prove an expiry after pruning.
+            Self::Block { .. } => Requirement::Public,
             // A sender needs `Pending` and `Expired` without a key.
             Self::Transaction(_) | Self::BlockContent { first_index: None, .. } => {
                 Requirement::AnyReader
             }
-            // Entries name no account, and they prove an expiry after pruning.
-            Self::Block { include_entries: true, .. }
-            | Self::BlockContent { first_index: Some(_), .. } => Requirement::AnyAccount,
+            Self::BlockContent { first_index: Some(_), .. } => Requirement::AnyAccount,
             Self::Account { public_key: account, .. }
             | Self::AccountStatement { account, .. }
             | Self::BookedBalance { account, .. } => Requirement::Account(account),
@@ -203,8 +200,39 @@ impl View {
         })
     }
 
+    /// Returns the auctions whose auctioneer sees a part of `reply` that this view does not, each
+    /// with its auctioneer if `reply` states it.
+    pub fn list_hidden_books(&self, reply: &Reply) -> BTreeMap<AuctionId, Option<PublicKey>> {
+        let find_hidden_book = |transaction, result| {
+            let id = find_book(transaction, result)?;
+            (!self.sees_transaction(transaction, result)).then_some((id, None))
+        };
+        let mut books = BTreeMap::new();
+        if let Reply::Committed(found) = reply {
+            let result = found.certificate.inclusion.entry.result;
+            books.extend(find_hidden_book(&found.transaction, result));
+        } else if let Reply::BlockContents(contents) = reply {
+            let transactions = contents.iter().flat_map(|content| &content.transactions);
+            books.extend(transactions.filter_map(|proven| {
+                find_hidden_book(&proven.transaction, proven.inclusion.entry.result)
+            }));
+            let events = contents.iter().flat_map(|content| content.get_events());
+            let hidden_events = events.clone().filter(|event| {
+                event.get_settlement().is_some() || event.get_revocation().is_some()
+            });
+            let hidden_events = hidden_events.filter(|event| !self.sees_event(event));
+            books.extend(hidden_events.filter_map(|event| Some((event.get_auction_id()?, None))));
+            for auction in events.filter_map(LedgerEvent::get_auction) {
+                let summary = &auction.summary;
+                books.entry(summary.id).and_modify(|key| *key = Some(summary.auctioneer));
+            }
+        }
+        books
+    }
+
     fn sees_transaction(&self, transaction: &Transaction, result: TransactionResult) -> bool {
-        self.is_among(transaction.list_accounts(result)) || self.owns_book(find_book(transaction))
+        self.is_among(transaction.list_accounts(result))
+            || self.owns_book(find_book(transaction, result))
     }
 
     fn sees_event(&self, event: &LedgerEvent) -> bool {
@@ -229,34 +257,10 @@ impl View {
     }
 }
 
-impl Reply {
-    /// Returns the auctions of which it holds a bid, a withdrawal or a settlement.
-    pub fn list_books(&self) -> BTreeSet<AuctionId> {
-        let mut books = BTreeSet::new();
-        if let Self::Committed(found) = self {
-            books.extend(find_book(&found.transaction));
-        } else if let Self::BlockContents(contents) = self {
-            for content in contents {
-                let events = content.get_events().iter().filter(|event| {
-                    matches!(
-                        event,
-                        LedgerEvent::BidderSettled { .. } | LedgerEvent::BidsRevoked { .. }
-                    )
-                });
-                books.extend(events.filter_map(LedgerEvent::get_auction_id));
-                books.extend(
-                    content.transactions.iter().filter_map(|it| find_book(&it.transaction)),
-                );
-            }
-        }
-        books
-    }
-}
-
-fn find_book(transaction: &Transaction) -> Option<AuctionId> {
+fn find_book(transaction: &Transaction, result: TransactionResult) -> Option<AuctionId> {
     match transaction.get_body().operation {
         Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
-            Some(auction_id)
+            (result != TransactionResult::UnknownAuction).then_some(auction_id)
         }
         _ => None,
     }

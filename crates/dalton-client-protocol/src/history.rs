@@ -9,6 +9,9 @@ use super::QueryError;
 
 /// The most transactions in the reply to [`super::Query::BlockContent`]: at most 18 MiB.
 pub const MAX_TRANSACTIONS_PER_REPLY: u32 = 1024;
+/// A `first_index` beyond every block. Like `None` it selects only events, but without a key it is
+/// denied, so a reader whose token does not arrive gets no anonymous selection.
+pub const NO_TRANSACTION_INDEX: u32 = u32::MAX;
 /// The reply to [`super::Query::AuctionHistory`] ends with the block that reaches this size.
 pub const HISTORY_REPLY_BYTES: usize = 1 << 20;
 /// A larger block comes without its transactions, and the client fetches them in pages.

@@ -1,6 +1,6 @@
 //! The protocol over HTTP. A request and its response each hold a [`super::Hello`] and then frames.
 
-use super::Request;
+use super::{Request, RequestId};
 
 /// Takes a `GET`, with the hexadecimal frames of queries or of a stream in the parameter `requests`.
 pub const HTTP_QUERY_PATH: &str = "/v1/frames";
@@ -9,7 +9,12 @@ pub const HTTP_SUBMISSION_PATH: &str = "/v1/submissions/frames";
 pub const MAX_HTTP_BODY_BYTES: usize = 128 << 10;
 
 const HEADER_TAG: u8 = 0;
+const REPLY_TAG: u8 = 3;
 const ACCEPTED_TAG: u8 = 5;
+const FAILED_REPLY_TAG: u8 = 5;
+const LENGTH_BYTES: usize = 4;
+/// A frame's length, and a reply's tag, request id and kind.
+const PREFIX_BYTES: usize = LENGTH_BYTES + 10;
 
 impl Request {
     pub fn is_submission(&self) -> bool {
@@ -17,39 +22,66 @@ impl Request {
     }
 
     pub fn is_stream(&self) -> bool {
-        matches!(
-            self,
-            Self::StreamBlocks { .. } | Self::StreamData { .. } | Self::StreamAccount { .. }
-        )
+        self.get_stream_id().is_some()
+    }
+
+    pub fn get_stream_id(&self) -> Option<RequestId> {
+        match *self {
+            Self::StreamBlocks { request_id, .. }
+            | Self::StreamData { request_id, .. }
+            | Self::StreamAccount { request_id, .. } => Some(request_id),
+            _ => None,
+        }
     }
 }
 
 /// Counts the complete frames that answer a request, without buffering or decoding them.
 #[derive(Debug, Default)]
 pub struct AnswerCounter {
-    /// The length and the tag of the current frame, as far as they have arrived.
+    stream_ids: Vec<RequestId>,
+    /// The first [`PREFIX_BYTES`] of the current frame, as far as they have arrived.
     prefix: Vec<u8>,
     received_bytes: usize,
     answer_count: usize,
 }
 
 impl AnswerCounter {
+    /// Of the replies with one of `stream_ids`, only the failure that ends the stream counts.
+    pub fn new(stream_ids: Vec<RequestId>) -> Self {
+        Self { stream_ids, ..Self::default() }
+    }
+
     /// Returns the number of frames so far, with the `Hello`, other than headers and acceptances.
     pub fn add_bytes(&mut self, mut bytes: &[u8]) -> usize {
-        loop {
-            let prefix_bytes = (5 - self.prefix.len()).min(bytes.len());
-            self.prefix.extend(bytes.split_off(..prefix_bytes).unwrap_or_default());
-            let Some((&length, &[tag])) = self.prefix.split_first_chunk() else { break };
-            let content_bytes = (u32::from_le_bytes(length) as usize).saturating_sub(1);
-            if bytes.split_off(..content_bytes - self.received_bytes).is_none() {
-                self.received_bytes += bytes.len();
-                break;
+        while !bytes.is_empty() {
+            let missing_bytes = self.get_frame_bytes() - self.received_bytes;
+            let (part, remainder) = bytes.split_at(missing_bytes.min(bytes.len()));
+            self.prefix.extend(part.iter().take(PREFIX_BYTES - self.prefix.len()));
+            self.received_bytes += part.len();
+            if self.received_bytes == self.get_frame_bytes() {
+                self.answer_count += usize::from(self.is_answer());
+                self.prefix.clear();
+                self.received_bytes = 0;
             }
-            self.answer_count += usize::from(!matches!(tag, HEADER_TAG | ACCEPTED_TAG));
-            self.prefix.clear();
-            self.received_bytes = 0;
+            bytes = remainder;
         }
         self.answer_count
+    }
+
+    /// Returns [`LENGTH_BYTES`] until the length has arrived.
+    fn get_frame_bytes(&self) -> usize {
+        let length = self.prefix.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+        LENGTH_BYTES + length as usize
+    }
+
+    fn is_answer(&self) -> bool {
+        match &self.prefix[LENGTH_BYTES..] {
+            [HEADER_TAG | ACCEPTED_TAG, ..] => false,
+            [REPLY_TAG, request_id @ .., kind] if *kind != FAILED_REPLY_TAG => {
+                self.stream_ids.iter().all(|id| id.to_le_bytes() != request_id)
+            }
+            _ => true,
+        }
     }
 }
 
@@ -72,5 +104,16 @@ mod tests {
             assert_eq!(counts.max(), Some(1));
             assert_eq!(counter.add_bytes(&[*last_byte]), 2);
         }
+    }
+
+    #[test]
+    fn only_the_final_failure_answers_a_stream() {
+        let failure = Reply::Failed(crate::QueryError::NotRetained);
+        let mut counter = AnswerCounter::new(vec![1]);
+        let counts =
+            [(1, Reply::Pending), (2, Reply::Pending), (1, failure)].map(|(request_id, reply)| {
+                counter.add_bytes(&encode_frame(&Response::Reply { request_id, reply }))
+            });
+        assert_eq!(counts, [0, 1, 2]);
     }
 }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::archived_entries::Coverage;
-use crate::connection::{Connection, ConnectionError, read_until_silence};
+use crate::connection::{ConnectionError, read_until_silence};
 use crate::entry_merger::EntryMerger;
 use crate::lookup::UNEXPECTED_REPLY;
 use crate::protocol::{
@@ -30,7 +30,7 @@ use crate::validators::{Validators, compute_backoff};
 use crate::{Client, LookupError};
 
 const SILENCE_TIMEOUT: Duration = STREAM_HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(3));
-/// How long an entry waits for the slowest validators before others are asked too. It doubles each time.
+/// How far the slowest validators may lag before others are asked too. It doubles each time.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(8);
 /// The allowance for transferring one entry.
@@ -99,9 +99,20 @@ struct Source {
     next: StatementCursor,
     /// It is not read until its entries before this position are delivered, which bounds memory.
     entries_end: StatementCursor,
-    /// Whether it no longer counts towards the stake that the stream keeps open.
+    /// Whether it no longer counts towards the stake that the stream keeps open. It is closed once
+    /// the stream passes it.
     is_late: bool,
     _task: AbortOnDropHandle<()>,
+}
+
+/// The wait for more than `f` stake to pass what the fastest source has sent. A timeout per entry
+/// would let one validator set the pace.
+#[derive(Clone, Copy)]
+struct PendingRange {
+    start_ms: Timestamp,
+    last_position: StatementCursor,
+    /// When the sources are due, given the size of the range and their lag so far.
+    due_at: Instant,
 }
 
 impl Follower {
@@ -149,35 +160,34 @@ impl Follower {
         let configuration_number = validators.get_context().configuration_number;
         let (mut sources, mut merger) = (Vec::new(), EntryMerger::new(self.account));
         let [mut asked, mut not_retained, mut denied] = [ValidatorMask::EMPTY; 3];
-        let (mut waiting_since, mut hedge_count) = (None, 0);
+        let (mut pending, mut lag, mut hedge_count) = (None::<PendingRange>, Duration::ZERO, 0);
         while self.cursor < self.end {
             if !self.add_sources(&mut sources, &mut asked) {
                 return Ok(validators.has_witness_stake(not_retained));
             }
-            let awaited_position = merger.get_first_position().or_else(|| {
-                sources.iter().any(|source| source.next >= self.end).then_some(self.end)
+            pending = pending.or_else(|| {
+                let has_ended = sources.iter().any(|source| source.next >= self.end);
+                let last_position = merger.get_last_position().or(has_ended.then_some(self.end))?;
+                let transfer_delay = HEDGE_DELAY_PER_ENTRY * merger.get_entry_count() as u32;
+                let due_at = Instant::now() + transfer_delay - lag;
+                Some(PendingRange { start_ms: self.cursor.time_ms, last_position, due_at })
             });
-            waiting_since = awaited_position.map(|position| {
-                let known = waiting_since.filter(|&(known, _)| known == position);
-                known.unwrap_or_else(|| (position, Instant::now()))
-            });
-            let hedge_delay = compute_backoff(HEDGE_DELAY, hedge_count, MAX_HEDGE_DELAY)
-                + HEDGE_DELAY_PER_ENTRY * merger.get_entry_count() as u32;
+            let hedge_delay = compute_backoff(HEDGE_DELAY, hedge_count, MAX_HEDGE_DELAY);
             let wait_for_hedge = async {
-                let (position, started_at) = waiting_since?;
-                sleep_until(started_at + hedge_delay).await;
-                Some(position)
+                let PendingRange { last_position, due_at, .. } = pending?;
+                sleep_until(due_at + hedge_delay).await;
+                Some(last_position)
             };
             let (source_index, result) = tokio::select! {
                 received = receive_page(&mut sources, self.cursor, self.end) => received,
                 Some(position) = wait_for_hedge => {
                     for source in &mut sources {
-                        source.is_late = source.next <= position && source.next < self.end;
+                        source.is_late |= source.next <= position && source.next < self.end;
                     }
                     if validators.rank_validators().iter().all(|&index| asked.contains(index)) {
                         asked = sources.iter().map(|source| source.index).collect();
                     }
-                    (waiting_since, hedge_count) = (None, hedge_count + 1);
+                    (pending, lag, hedge_count) = (None, Duration::ZERO, hedge_count + 1);
                     continue;
                 }
             };
@@ -186,7 +196,10 @@ impl Follower {
                 break;
             }
             let source = &mut sources[source_index];
-            if let Err(error) = source.merge_page(&validators, &mut merger, result).await {
+            let result = source.merge_page(&validators, &mut merger, result).await;
+            // A source that is behind repeats delivered entries.
+            merger.take_entries_before(self.cursor);
+            if let Err(error) = result {
                 let link = validators.get_link(sources.swap_remove(source_index).index);
                 link.record_failure(&error);
                 match (error, validators.find_endpoint(link)) {
@@ -207,14 +220,16 @@ impl Follower {
                     _ => {}
                 }
             } else if let Some(next) = self.find_witnessed_cursor(&mut sources) {
-                sources.retain(|source| source.next >= next);
-                let entries = merger.take_entries_before(next);
-                if !entries.is_empty() {
-                    sources.iter_mut().for_each(|source| source.is_late = false);
-                    hedge_count = 0;
+                sources.retain(|source| source.next >= next || !source.is_late);
+                if let Some(range) = pending.take_if(|range| range.last_position < next) {
+                    let advance = Duration::from_millis(next.time_ms.get_ms_since(range.start_ms));
+                    (lag, hedge_count) = (range.due_at.elapsed().saturating_sub(advance), 0);
                 }
-                not_retained = ValidatorMask::EMPTY;
-                self.deliver_page(entries, next).await;
+                [not_retained, denied] = [ValidatorMask::EMPTY; 2];
+                let started_at = Instant::now();
+                self.deliver_page(merger.take_entries_before(next), next).await;
+                // A slow consumer is no lag of the sources.
+                pending.iter_mut().for_each(|range| range.due_at += started_at.elapsed());
             }
         }
         Ok(false)
@@ -228,8 +243,11 @@ impl Follower {
             self.validators.has_witness_stake(counted.map(|source| source.index).collect())
         };
         while !has_stake(sources, false)
-            && let Some(index) =
-                self.validators.rank_validators().into_iter().find(|&index| !asked.contains(index))
+            && let Some(index) = self
+                .validators
+                .rank_stream_sources()
+                .into_iter()
+                .find(|&index| !asked.contains(index))
         {
             *asked |= index.into();
             sources.push(Source::start(
@@ -324,10 +342,9 @@ async fn read_pages(
     request: Request,
     sender: &mpsc::Sender<Result<StatementPage, StreamError>>,
 ) -> Result<Infallible, StreamError> {
-    let (link, chain_id) = (validators.get_link(index), validators.genesis_context.chain_id);
+    let link = validators.get_link(index);
     let (endpoint, transport) = (validators.find_endpoint(link)?, &link.transport);
-    let mut connection =
-        Connection::open_with_request(chain_id, &endpoint, transport, &request).await?;
+    let mut connection = validators.open_unless_stalled(&endpoint, transport, &request).await?;
     loop {
         let response = read_until_silence(&mut connection.reader, SILENCE_TIMEOUT, || ()).await?;
         let response = response.ok_or(ConnectionError::TimedOut(SILENCE_TIMEOUT))?;

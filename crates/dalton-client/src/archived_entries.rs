@@ -13,7 +13,7 @@ use crate::protocol::{
 };
 use crate::validators::Validators;
 use crate::verifier::require_condition;
-use crate::{Client, LookupError};
+use crate::{Client, Endpoint, LookupError};
 
 /// Which of the archives that answer must hold the blocks of a page.
 #[derive(Clone, Copy, PartialEq)]
@@ -51,16 +51,33 @@ impl Validators {
         end_ms: Timestamp,
         coverage: Coverage,
     ) -> Attempt<StatementPage> {
+        let responsive = self.list_responsive_archives().await?;
+        let attempt = self.merge_pages(&responsive, account, start, end_ms, coverage).await;
+        if coverage == Coverage::EveryArchive
+            || matches!(&attempt, Some(Ok(page)) if page.next > start)
+        {
+            return attempt;
+        }
+        match self.list_archive_endpoints().await? {
+            all if all.len() == responsive.len() => attempt,
+            all => self.merge_pages(&all, account, start, end_ms, coverage).await,
+        }
+    }
+
+    async fn merge_pages(
+        self: &Arc<Self>,
+        endpoints: &[Endpoint],
+        account: PublicKey,
+        start: StatementCursor,
+        end_ms: Timestamp,
+        coverage: Coverage,
+    ) -> Attempt<StatementPage> {
         let max_entry_count = MAX_STATEMENT_ENTRIES_PER_PAGE;
         let query = Query::AccountStatement { account, start, end_ms, max_entry_count };
         let extract_page = |reply| {
             let Reply::AccountStatement(page) = reply else { return Err(UNEXPECTED_REPLY) };
             require_condition(page.is_last || page.next > start, "the page does not advance")?;
             Ok(Some(page))
-        };
-        let endpoints = match coverage {
-            Coverage::AnyArchive => self.list_archive_endpoints().await?,
-            Coverage::EveryArchive => self.list_responsive_archives().await?,
         };
         let answers =
             join_all(endpoints.iter().map(|it| self.ask_archive(it, query, extract_page)));

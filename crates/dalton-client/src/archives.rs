@@ -12,6 +12,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
 use crate::connection::{Connection, ConnectionError, Transport, read_until_silence};
+use crate::gather::GapPolicy;
 use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
@@ -26,8 +27,6 @@ const REGISTRY_LIFETIME: Duration = Duration::from_secs(10);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an archive is asked last after a failure.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
-/// A query that fails after this long shows that the archive has stalled.
-const STALL_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Archives {
@@ -39,8 +38,6 @@ pub(crate) struct Archives {
     pub last_failure: Mutex<Option<String>>,
     /// By address, the time of the last failed query.
     failure_times: Mutex<HashMap<String, Instant>>,
-    /// The same for the queries that stalled.
-    stall_times: Mutex<HashMap<String, Instant>>,
 }
 
 impl Archives {
@@ -73,16 +70,40 @@ impl Archives {
     }
 }
 
-/// What the archives made of a query.
+/// What one archive made of a query.
 pub(crate) enum ArchiveAnswer<T> {
     Verified(T),
-    /// None is registered, or each says that it does not hold the data. For a transaction one
-    /// suffices, because [`Validators::scan_blocks`] then checks the claim.
     NotHeld,
-    /// No archive has failed, and one has denied the read.
     Denied(Denial),
-    /// One that may hold the data has failed.
+    /// It may hold the data, but has failed.
     Unknown,
+}
+
+/// What the archives made of a query that none has decided.
+#[derive(Default)]
+pub(crate) struct ArchiveTally {
+    /// One has sent a valid selection from the block.
+    pub has_selection: bool,
+    /// One lacks the transaction. That suffices, because [`Validators::scan_blocks`] checks the claim.
+    lacks_transaction: bool,
+    pub has_failure: bool,
+    denial: Option<Denial>,
+}
+
+impl ArchiveTally {
+    /// Returns whether the lookup can end without the archives that have not answered.
+    pub fn is_sufficient(&self) -> bool {
+        // That denial is due to the address, and another archive's may be complete.
+        let is_denied = self.denial.is_some_and(|denial| denial != Denial::ArchiveKeyRequired);
+        self.has_selection || self.lacks_transaction || is_denied
+    }
+
+    /// Returns `None` if an archive that may hold the data has failed.
+    pub fn get_error(&self) -> Option<LookupError> {
+        let denial = self.denial.filter(|_| !self.has_selection && !self.lacks_transaction);
+        let error = denial.map_or(LookupError::NotRetained, LookupError::Denied);
+        (self.is_sufficient() || !self.has_failure).then_some(error)
+    }
 }
 
 impl Client {
@@ -106,7 +127,9 @@ impl Client {
     /// Returns what the archive node at `address` claims about itself, unverified, in a single attempt.
     pub async fn get_archive_status(&self, address: &str) -> Result<ArchiveStatus, LookupError> {
         let endpoint = Endpoint::from_archive_address(address.to_owned());
-        let detail = match self.0.validators.query_archive(&endpoint, Query::ArchiveStatus).await {
+        let (validators, query) = (&self.0.validators, Query::ArchiveStatus);
+        let reply = validators.query_on_new_connection(&endpoint, &validators.transport, query);
+        let detail = match reply.await {
             Ok(Reply::ArchiveStatus(status)) => return Ok(*status),
             Ok(_) => "the reply is not a status".to_owned(),
             Err(error) => error.to_string(),
@@ -124,7 +147,7 @@ impl Client {
         let (validators, query) = (&self.0.validators, Query::Clearance { reader, min_height });
         self.retry_lookup(|| {
             let mut answers = Vec::new();
-            validators.query_validators(query, false, move |index, reply| {
+            validators.query_validators(query, GapPolicy::AskAll, move |index, reply| {
                 let Reply::Clearance(clearance) = reply else { return Err(UNEXPECTED_REPLY) };
                 answers.push((index, clearance));
                 let senders = answers.iter().filter(|it| it.1 == clearance).map(|it| it.0);
@@ -169,7 +192,9 @@ impl Validators {
             senders |= ValidatorMask::from(index);
             Ok(self.has_witness_stake(senders).then_some(()))
         };
-        if let Err(error) = self.query_validators(Query::Status, false, count_status).await? {
+        if let Err(error) =
+            self.query_validators(Query::Status, GapPolicy::AskAll, count_status).await?
+        {
             return Some(Err(error));
         }
 
@@ -196,7 +221,8 @@ impl Validators {
             *senders |= ValidatorMask::from(index);
             Ok(self.has_witness_stake(*senders).then(|| known.clone()))
         };
-        let result = self.query_validators(Query::Archives, false, verify_reply).await?;
+        let result =
+            self.query_validators(Query::Archives, GapPolicy::AskAll, verify_reply).await?;
         Some(result.inspect(|entries| {
             let keys = entries.iter().map(|entry| (entry.address.clone(), entry.public_key));
             *lock_mutex(&self.authenticator.archive_keys) = keys.collect();
@@ -220,17 +246,21 @@ impl Validators {
         Some(addresses.into_iter().map(Endpoint::from_archive_address).collect())
     }
 
-    /// Omits the archives that have stalled recently, unless all have. A lookup that asks every archive
-    /// several times then waits for a frozen one only once.
+    /// Returns the archives that have not stalled recently, and those that have.
+    pub async fn partition_archives(self: &Arc<Self>) -> Option<(Vec<Endpoint>, Vec<Endpoint>)> {
+        let endpoints = self.list_archive_endpoints().await?;
+        Some(endpoints.into_iter().partition(|endpoint| !self.stalls.has_stalled(endpoint)))
+    }
+
+    /// Omits the archives that have stalled recently, unless no other node can be asked. A lookup that
+    /// asks every archive several times then waits for a frozen one only once.
     pub async fn list_responsive_archives(self: &Arc<Self>) -> Option<Vec<Endpoint>> {
-        let mut endpoints = self.list_archive_endpoints().await?;
-        let mut stall_times = lock_mutex(&self.archives.stall_times);
-        stall_times.retain(|_, stalled_at| stalled_at.elapsed() < FAILURE_LIFETIME);
-        let is_responsive = |endpoint: &Endpoint| !stall_times.contains_key(&endpoint.address);
-        if endpoints.iter().any(is_responsive) {
-            endpoints.retain(is_responsive);
-        }
-        Some(endpoints)
+        let (responsive, stalled) = self.partition_archives().await?;
+        Some(if responsive.is_empty() && self.archives.are_sole_source() {
+            stalled
+        } else {
+            responsive
+        })
     }
 
     /// Returns the archives' addresses, after learning the newest configuration that is on offer.
@@ -248,34 +278,26 @@ impl Validators {
         Some(self.archives.configured_addresses.clone())
     }
 
-    /// Asks one archive after another, until one has an answer. A selection for which `verify_reply`
-    /// returns `None` counts as [`ArchiveAnswer::NotHeld`].
+    /// Asks one of `endpoints` after another, until `verify_reply` returns the answer.
     pub async fn query_archives<T>(
-        self: &Arc<Self>,
+        &self,
+        endpoints: &[Endpoint],
         query: Query,
+        tally: &mut ArchiveTally,
         mut verify_reply: impl FnMut(Reply) -> Result<Option<T>, VerifyError>,
-    ) -> ArchiveAnswer<T> {
-        let Some(endpoints) = self.list_archive_endpoints().await else {
-            return ArchiveAnswer::Unknown;
-        };
-        let (mut has_denial, mut has_failure, mut access_denial) = (false, false, None);
+    ) -> Option<T> {
+        let is_transaction = matches!(query, Query::Transaction(_) | Query::HeldTransaction { .. });
         for endpoint in endpoints {
-            match self.ask_archive(&endpoint, query, &mut verify_reply).await {
-                ArchiveAnswer::NotHeld => has_denial = true,
-                ArchiveAnswer::Unknown => has_failure = true,
-                ArchiveAnswer::Denied(denial) => access_denial = Some(denial),
-                verified => return verified,
+            let record_selection =
+                |reply| verify_reply(reply).inspect(|_| tally.has_selection |= is_selection(query));
+            match self.ask_archive(endpoint, query, record_selection).await {
+                ArchiveAnswer::Verified(answer) => return Some(answer),
+                ArchiveAnswer::NotHeld => tally.lacks_transaction |= is_transaction,
+                ArchiveAnswer::Denied(denial) => tally.denial = Some(denial),
+                ArchiveAnswer::Unknown => tally.has_failure = true,
             }
         }
-        let is_denial_checked =
-            has_denial && matches!(query, Query::Transaction(_) | Query::HeldTransaction { .. });
-        if has_failure && !is_denial_checked {
-            ArchiveAnswer::Unknown
-        } else if let Some(denial) = access_denial.filter(|_| !is_denial_checked) {
-            ArchiveAnswer::Denied(denial)
-        } else {
-            ArchiveAnswer::NotHeld
-        }
+        None
     }
 
     /// Passes to `verify_reply` only a reply that does not rest on its sender's stake.
@@ -293,7 +315,10 @@ impl Validators {
             {
                 return ArchiveAnswer::Denied(Denial::ArchiveKeyRequired);
             }
-            Ok(Reply::Failed(QueryError::Denied(denial))) => return ArchiveAnswer::Denied(denial),
+            // The next attempt has a new token.
+            Ok(Reply::Failed(QueryError::Denied(denial))) if denial != Denial::TokenExpired => {
+                return ArchiveAnswer::Denied(denial);
+            }
             Ok(Reply::Failed(error)) => error.describe_for_archive(),
             Ok(Reply::Pending | Reply::Signed(_) | Reply::Status(_)) => {
                 UNEXPECTED_REPLY.to_string()
@@ -307,9 +332,7 @@ impl Validators {
             Err(error) => error.to_string(),
         };
         self.record_archive_failure(endpoint, &failure);
-        if started_at.elapsed() > STALL_DURATION {
-            lock_mutex(&self.archives.stall_times).insert(endpoint.address.clone(), Instant::now());
-        }
+        self.stalls.record_failure(endpoint, started_at);
         ArchiveAnswer::Unknown
     }
 
@@ -319,12 +342,14 @@ impl Validators {
         let _ = self.failures.send(format!("{endpoint}: {failure}"));
     }
 
-    pub async fn query_archive(
+    async fn query_archive(
         &self,
         endpoint: &Endpoint,
         query: Query,
     ) -> Result<Reply, ConnectionError> {
-        self.query_on_new_connection(endpoint, &self.transport, query).await
+        let request = Request::Query { request_id: 0, query };
+        let connection = self.open_unless_stalled(endpoint, &self.transport, &request).await?;
+        self.read_reply(endpoint, &self.transport, connection).await
     }
 
     /// Unlike on a link, dropping the future ends the transfer.
@@ -336,8 +361,17 @@ impl Validators {
     ) -> Result<Reply, ConnectionError> {
         let (chain_id, request) =
             (self.genesis_context.chain_id, Request::Query { request_id: 0, query });
-        let mut connection =
+        let connection =
             Connection::open_with_request(chain_id, endpoint, transport, &request).await?;
+        self.read_reply(endpoint, transport, connection).await
+    }
+
+    async fn read_reply(
+        &self,
+        endpoint: &Endpoint,
+        transport: &Transport,
+        mut connection: Connection,
+    ) -> Result<Reply, ConnectionError> {
         let total_timeout = self.transfer_timeout.max(REPLY_TIMEOUT);
         let response = read_until_silence(&mut connection.reader, REPLY_TIMEOUT, || ());
         let response = timeout(total_timeout, response).await;

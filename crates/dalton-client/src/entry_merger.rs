@@ -59,8 +59,8 @@ impl EntryMerger {
         self.entries.len()
     }
 
-    pub fn get_first_position(&self) -> Option<StatementCursor> {
-        self.entries.keys().next().copied()
+    pub fn get_last_position(&self) -> Option<StatementCursor> {
+        self.entries.keys().next_back().copied()
     }
 
     pub fn take_entries_before(&mut self, end: StatementCursor) -> Vec<StatementEntry> {

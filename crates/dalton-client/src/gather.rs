@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::LookupError;
-use crate::archives::ArchiveAnswer;
+use crate::archives::ArchiveTally;
 use crate::link::{Link, lock_mutex};
 use crate::protocol::submitter::Health;
 use crate::protocol::{ARCHIVE_INDEX, Denial, Query, QueryError, Reply};
@@ -29,6 +29,15 @@ const MAX_HEIGHT_POLL_COUNT: u32 = 100;
 /// Each task returns a validator and its reply, if any. A trial that fails returns `None`.
 type Replies = JoinSet<Option<(ValidatorIndex, Option<Reply>)>>;
 
+/// How many answers of [`QueryError::NotRetained`] end a query before all validators have answered.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum GapPolicy {
+    StopAtFirst,
+    StopAtWitnessStake,
+    /// For data of which one validator may hold the only copy.
+    AskAll,
+}
+
 /// The wait for a large reply. The durations count from `started_at`.
 struct Transfer {
     started_at: Instant,
@@ -44,41 +53,48 @@ impl Validators {
         query: Query,
         mut verify_reply: impl FnMut(ValidatorIndex, Reply) -> Result<Option<T>, VerifyError>,
     ) -> Option<Result<T, LookupError>> {
-        if !self.archives.are_sole_source() {
-            let attempt = self.query_validators(query, true, &mut verify_reply).await;
+        let has_validators = !self.archives.are_sole_source();
+        if has_validators {
+            let attempt =
+                self.query_validators(query, GapPolicy::StopAtFirst, &mut verify_reply).await;
             if !matches!(attempt, Some(Err(LookupError::NotRetained))) {
                 return attempt;
             }
         }
-        let mut error = LookupError::NotRetained;
+        let (archives, mut tally) = (self.partition_archives().await, ArchiveTally::default());
+        tally.has_failure = archives.is_none();
+        let (responsive, stalled) = archives.unwrap_or_default();
         // A reply with a certificate does not depend on the link that it came from.
-        let may_be_archived =
-            match self.query_archives(query, |reply| verify_reply(ARCHIVE_INDEX, reply)).await {
-                ArchiveAnswer::Verified(answer) => return Some(Ok(answer)),
-                ArchiveAnswer::NotHeld => false,
-                ArchiveAnswer::Denied(denial) => {
-                    error = LookupError::Denied(denial);
-                    false
-                }
-                ArchiveAnswer::Unknown => true,
-            };
-        let attempt = match self.archives.are_sole_source() {
-            true => Some(Err(LookupError::NotRetained)),
-            false => self.query_validators(query, false, verify_reply).await,
-        };
-        match attempt? {
-            Err(LookupError::NotRetained) => (!may_be_archived).then_some(Err(error)),
-            result => Some(result),
+        let verify_archived = |reply| verify_reply(ARCHIVE_INDEX, reply);
+        if let Some(answer) =
+            self.query_archives(&responsive, query, &mut tally, verify_archived).await
+        {
+            return Some(Ok(answer));
         }
+        let policy =
+            if tally.has_selection { GapPolicy::StopAtWitnessStake } else { GapPolicy::AskAll };
+        let is_pruned = !has_validators
+            || match self.query_validators(query, policy, &mut verify_reply).await {
+                Some(Err(LookupError::NotRetained)) => true,
+                None => false,
+                result => return result,
+            };
+        let verify_archived = |reply| verify_reply(ARCHIVE_INDEX, reply);
+        if !tally.is_sufficient()
+            && let Some(answer) =
+                self.query_archives(&stalled, query, &mut tally, verify_archived).await
+        {
+            return Some(Ok(answer));
+        }
+        tally.get_error().filter(|_| is_pruned).map(Err)
     }
 
     /// Passes replies to `verify_reply` until it returns the answer, asking each validator once,
     /// except for its status. Returns `None` if the replies of all decide nothing, or the configuration changes.
-    /// With `stops_at_gap`, the first [`QueryError::NotRetained`] ends it.
     pub async fn query_validators<T>(
         self: &Arc<Self>,
         query: Query,
-        stops_at_gap: bool,
+        gap_policy: GapPolicy,
         mut verify_reply: impl FnMut(ValidatorIndex, Reply) -> Result<Option<T>, VerifyError>,
     ) -> Option<Result<T, LookupError>> {
         self.start_survey();
@@ -182,10 +198,15 @@ impl Validators {
                     None => {}
                     Some(Reply::Failed(error)) => {
                         match error {
-                            QueryError::NotRetained if stops_at_gap => {
-                                return Some(Err(LookupError::NotRetained));
+                            QueryError::NotRetained => {
+                                not_retained |= ValidatorMask::from(index);
+                                if gap_policy == GapPolicy::StopAtFirst
+                                    || (gap_policy == GapPolicy::StopAtWitnessStake
+                                        && self.has_witness_stake(not_retained))
+                                {
+                                    return Some(Err(LookupError::NotRetained));
+                                }
                             }
-                            QueryError::NotRetained => not_retained |= ValidatorMask::from(index),
                             QueryError::HeightNotReached { .. } => {
                                 not_reached |= ValidatorMask::from(index)
                             }

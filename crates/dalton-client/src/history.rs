@@ -13,7 +13,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
-    ARCHIVE_INDEX, Denial, MAX_TRANSACTIONS_PER_REPLY, Query, Reply, read_settlement_blocks,
+    ARCHIVE_INDEX, Denial, MAX_TRANSACTIONS_PER_REPLY, NO_TRANSACTION_INDEX, Query, Reply,
+    read_settlement_blocks,
 };
 use crate::validators::Validators;
 use crate::verifier::{VerifyError, require_condition};
@@ -110,13 +111,30 @@ impl Client {
             };
             let query = Query::BlockContent { height: certified.header.height, first_index: None };
             let look_up_events = || self.get_validators().gather_selections(query, |_| Ok(true));
-            if certified.header.has_events()
-                && let block = self.retry_lookup(look_up_events).await?
-                && let Some(certificate) =
-                    self.certify_events(&block, |it| it.is_result_of(id)).pop()
-            {
+            if !certified.header.has_events() {
+                continue;
+            }
+            let certificate = match self.retry_lookup(look_up_events).await {
+                Ok(block) => self.certify_events(&block, |it| it.is_result_of(id)).pop(),
+                // The result is public, also where the reader gets no selection of the block.
+                Err(LookupError::Denied(_) | LookupError::NotRetained) => {
+                    self.find_auction_result(id).await?
+                }
+                Err(error) => return Err(error),
+            };
+            if let Some(certificate) = certificate {
                 return Ok(certificate);
             }
+        }
+    }
+
+    async fn find_auction_result(
+        &self,
+        id: AuctionId,
+    ) -> Result<Option<EventCertificate>, LookupError> {
+        match self.get_auction_result(id).await {
+            Err(LookupError::UnfinishedAuction(_)) => Ok(None),
+            result => result.map(Some),
         }
     }
 
@@ -310,12 +328,14 @@ impl Validators {
             require_condition(is_requested, "the block or its transactions are not as requested")?;
             Ok(content.has_all_events() && content.transactions.len() == expected_indexes.len())
         };
+        let has_reader = self.authenticator.reader.get().is_some();
+        let first_index = first_index.or(has_reader.then_some(NO_TRANSACTION_INDEX));
         self.gather_selections(Query::BlockContent { height, first_index }, check_content).await
     }
 
     /// Returns the first block for which `check_content` is true. No proof shows that a selection
     /// is all that the reader may see, so otherwise it returns the union of the selections of more
-    /// than `f` stake, or of all archives that hold the block.
+    /// than `f` stake, or of all archives that answer with the block.
     async fn gather_selections(
         self: &Arc<Self>,
         query: Query,

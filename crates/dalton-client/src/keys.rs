@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dalton_types::{AccountSigner, BidSigner, PublicKey};
 
 use crate::files::{FileError, load_private_key};
-use crate::pkcs11::{Pkcs11Error, Pkcs11Key, URI_PREFIX};
+use crate::pkcs11::{Pkcs11Error, Pkcs11Key, strip_scheme};
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
@@ -18,7 +18,7 @@ pub enum KeyError {
 
 /// Returns `location` if it is a PKCS #11 URI, and not the path of a key file.
 pub fn find_pkcs11_uri(location: &Path) -> Option<&str> {
-    location.to_str().filter(|text| text.starts_with(URI_PREFIX))
+    location.to_str().filter(|text| strip_scheme(text).is_some())
 }
 
 /// `location` is a key file or a PKCS #11 URI. `account` defaults to the key itself.

@@ -41,6 +41,7 @@ mod probe;
 mod resolver;
 mod scan;
 mod stale_connection;
+mod stalls;
 mod stream;
 pub mod tls;
 mod tls_verifier;

@@ -7,6 +7,7 @@ use dalton_types::{
     ChainContext, Digest, Height, TransactionId, ValidatorIndex, ValidatorMask, ValidatorStatus,
 };
 
+use crate::gather::GapPolicy;
 use crate::protocol::{Block, Query, Reply, SignedStatement, Statement};
 use crate::validators::Validators;
 use crate::verifier::{VerifyError, require_condition};
@@ -135,7 +136,7 @@ impl Validators {
             _ => Err(UNEXPECTED_REPLY),
         };
         // A height that is no longer retained only means that this attempt was slow.
-        let attempt = self.query_validators(query, false, verify_reply).await;
+        let attempt = self.query_validators(query, GapPolicy::AskAll, verify_reply).await;
         attempt.filter(|result| matches!(result, Ok(_) | Err(LookupError::Denied(_))))
     }
 

@@ -24,13 +24,16 @@ use zeroize::Zeroizing;
 
 use crate::link::lock_mutex;
 
-pub const URI_PREFIX: &str = "pkcs11:";
+const URI_PREFIX: &str = "pkcs11:";
 const URI_ATTRIBUTES: [&str; 4] = ["token", "object", "module-path", "pin-source"];
 /// The DER encoding of the object identifier 1.3.101.112.
 const ED25519_PARAMETERS: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 
 /// By serial number and label, the hash of the PIN of this process's last login to each token.
 static ACCEPTED_PINS: Mutex<BTreeMap<(String, String), Digest>> = Mutex::new(BTreeMap::new());
+
+/// PKCS #11 forbids concurrent calls of `C_Initialize`.
+static INITIALIZATION_LOCK: Mutex<()> = Mutex::new(());
 
 /// No variant quotes the URI or the PIN.
 #[derive(Debug, thiserror::Error)]
@@ -104,10 +107,12 @@ impl Location {
     fn open_session(&mut self, is_writable: bool) -> Result<LabelledObjects, Pkcs11Error> {
         let module = &self.module;
         let arguments = CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK);
+        let guard = lock_mutex(&INITIALIZATION_LOCK);
         match module.initialize(arguments) {
             Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
             result => result?,
         }
+        drop(guard);
         let mut slots = module.get_slots_with_initialized_token()?;
         slots.retain(|&slot| {
             module.get_token_info(slot).is_ok_and(|token| token.label() == self.token_label)
@@ -303,9 +308,15 @@ impl BidSigner for Pkcs11Key {
     }
 }
 
+/// Returns the attributes of a PKCS #11 URI, whose scheme can have any letter case.
+pub(crate) fn strip_scheme(text: &str) -> Option<&str> {
+    let (scheme, attributes) = text.trim_start().split_at_checked(URI_PREFIX.len())?;
+    scheme.eq_ignore_ascii_case(URI_PREFIX).then_some(attributes)
+}
+
 fn parse_uri(uri: &str) -> Option<HashMap<&str, String>> {
     let mut attributes = HashMap::new();
-    for attribute in uri.strip_prefix(URI_PREFIX)?.split([';', '?', '&']) {
+    for attribute in strip_scheme(uri)?.split([';', '?', '&']) {
         let (name, value) = attribute.split_once('=')?;
         let value = percent_decode_str(value).decode_utf8().ok()?.into_owned();
         if !URI_ATTRIBUTES.contains(&name) || attributes.insert(name, value).is_some() {

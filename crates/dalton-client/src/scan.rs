@@ -12,7 +12,8 @@ use dalton_types::{
 };
 use futures_util::{StreamExt, stream};
 
-use crate::archives::ArchiveAnswer;
+use crate::archives::ArchiveTally;
+use crate::gather::GapPolicy;
 use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{Block, CommittedTransaction, Denial, Query, Reply};
@@ -74,7 +75,10 @@ impl Validators {
         while low < high {
             let index = first_indexes.next().unwrap_or(low.midpoint(high));
             let query = Query::Transaction(sorted_ids[index]);
-            match self.query_validators(query, false, |_, _| Ok(Some(()))).await? {
+            match self
+                .query_validators(query, GapPolicy::StopAtWitnessStake, |_, _| Ok(Some(())))
+                .await?
+            {
                 Err(LookupError::NotRetained) => low = index + 1,
                 _ => high = index,
             }
@@ -95,18 +99,18 @@ impl Validators {
                 Reply::Committed(found) => self.verifier.verify_transaction(id, found).map(Some),
                 _ => Err(UNEXPECTED_REPLY),
             };
-            (id, self.query_archives(Query::HeldTransaction { id, proof }, verify_reply).await)
+            let (query, mut tally) =
+                (Query::HeldTransaction { id, proof }, ArchiveTally::default());
+            let endpoints = self.list_responsive_archives().await?;
+            let found = self.query_archives(&endpoints, query, &mut tally, verify_reply).await;
+            (found.is_some() || tally.is_sufficient()).then_some((id, found))
         };
         let lookups = stream::iter(possession_proofs).map(fetch_certificate);
         let mut answers = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS);
-        while let Some((id, answer)) = answers.next().await {
-            match answer {
-                ArchiveAnswer::Verified(committed) => {
-                    undecided.remove(&id);
-                    report_outcome(id, Outcome::Committed(committed.certificate));
-                }
-                ArchiveAnswer::NotHeld => {}
-                ArchiveAnswer::Unknown | ArchiveAnswer::Denied(_) => return,
+        while let Some(Some((id, found))) = answers.next().await {
+            if let Some(committed) = found {
+                undecided.remove(&id);
+                report_outcome(id, Outcome::Committed(committed.certificate));
             }
         }
     }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use dalton_types::{BlockHeader, Height, ValidatorMask};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::connection::{Connection, ConnectionError, Transport};
+use crate::connection::{ConnectionError, Transport};
 use crate::protocol::{Block, Denial, QueryError, Reply, Request, Response};
 use crate::validators::{Validators, compute_backoff};
 use crate::verifier::{VerifyError, require_condition};
@@ -19,6 +19,8 @@ const BUFFERED_BLOCK_COUNT: usize = 8;
 /// How far a validator may fall behind the pace of block time, beyond one block interval.
 const MIN_LAG_LIMIT: Duration = Duration::from_secs(2);
 const MAX_LAG_LIMIT: Duration = Duration::from_secs(16);
+/// How often a stream compares its height with the validators', until it has caught up.
+const HEIGHT_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -95,7 +97,7 @@ impl Follower {
             let lag_limit = compute_backoff(MIN_LAG_LIMIT, pass_count, MAX_LAG_LIMIT);
             let is_archive_only = validators.archives.are_sole_source();
             let mut may_be_archived = is_archive_only && self.follow_archives(lag_limit).await;
-            for index in validators.rank_validators().into_iter().filter(|_| !is_archive_only) {
+            for index in validators.rank_stream_sources().into_iter().filter(|_| !is_archive_only) {
                 let link = validators.get_link(index);
                 let Ok(endpoint) = validators.find_endpoint(link) else { continue };
                 let Err(error) = self.follow_endpoint(&endpoint, &link.transport, lag_limit).await;
@@ -132,8 +134,11 @@ impl Follower {
     async fn follow_archives(&mut self, lag_limit: Duration) -> bool {
         let validators = self.validators.clone();
         let Some(endpoints) = validators.list_archive_endpoints().await else { return true };
-        let mut has_failure = false;
+        let (first_height, mut has_failure) = (self.next_height, false);
         for endpoint in endpoints {
+            if self.next_height > first_height && validators.stalls.has_stalled(&endpoint) {
+                continue;
+            }
             let Err(error) =
                 self.follow_endpoint(&endpoint, &validators.transport, lag_limit).await;
             tracing::debug!(%endpoint, %error, "block stream failed");
@@ -157,12 +162,22 @@ impl Follower {
         let (first_height, include_entries) = (self.next_height, self.include_entries);
         let request = Request::StreamBlocks { request_id: 0, first_height, include_entries };
         let mut connection =
-            Connection::open_with_request(context.chain_id, endpoint, transport, &request).await?;
+            self.validators.open_unless_stalled(endpoint, transport, &request).await?;
         // Waiting uses the allowance up and block time restores it. A timeout per block would let
         // a validator deliver each block just in time and fall behind without limit.
         let max_allowance = lag_limit + Duration::from_millis(context.parameters.block_interval_ms);
         let mut allowance = max_allowance;
+        let (mut recent_height, is_archive_only) =
+            (Height(0), self.validators.archives.are_sole_source());
+        let mut check_at = (!is_archive_only).then(|| Instant::now() + HEIGHT_CHECK_INTERVAL);
         loop {
+            if check_at.is_some_and(|check_at| check_at <= Instant::now()) {
+                let heights = timeout(lag_limit, self.validators.find_recent_heights()).await;
+                let height = heights.ok().flatten().map(|heights| *heights.start());
+                recent_height = height.unwrap_or(recent_height);
+                let has_caught_up = height.is_some_and(|height| height <= self.next_height);
+                check_at = (!has_caught_up).then(|| Instant::now() + HEIGHT_CHECK_INTERVAL);
+            }
             let deadline = Instant::now() + allowance;
             let response = timeout_at(deadline, connection.reader.read_frame()).await;
             allowance = deadline.saturating_duration_since(Instant::now());
@@ -183,7 +198,9 @@ impl Follower {
                 let is_child = header.parent_hash == parent.get_hash();
                 require_condition(is_child, "a block is not the child of the previous one")?;
                 let advance = Duration::from_millis(header.time_ms.get_ms_since(parent.time_ms));
-                allowance = max_allowance.min(allowance + advance);
+                // At the pace of block time, a stream that is behind would never catch up.
+                let credit = if header.height < recent_height { advance / 2 } else { advance };
+                allowance = max_allowance.min(allowance + credit);
             }
             self.next_height = self.next_height.add_blocks(1);
             self.parent = Some(header.clone());

@@ -17,6 +17,7 @@ use crate::link::{Link, lock_mutex};
 use crate::protocol::Response;
 use crate::protocol::submitter::{self, Members, Submitter, SubmitterConfig};
 use crate::scan::Scans;
+use crate::stalls::Stalls;
 use crate::verifier::Verifier;
 use crate::{ClientConfig, Endpoint, LookupError, SharedConfigurations};
 
@@ -43,6 +44,7 @@ pub(crate) struct Validators {
     pub authenticator: Arc<Authenticator>,
     pub archives: Archives,
     pub scans: Scans,
+    pub stalls: Stalls,
     pub failures: broadcast::Sender<String>,
     pub requires_unanimous_denial: bool,
     /// For connections that belong to no link.
@@ -105,6 +107,7 @@ impl Validators {
             survey: Once::new(),
             archives: Archives::new(config),
             scans: Scans::default(),
+            stalls: Stalls::default(),
             failures,
             requires_unanimous_denial: config.requires_unanimous_denial,
             transport: Transport { shared_pool: Some(OnceLock::new()), ..transport },

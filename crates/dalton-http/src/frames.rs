@@ -55,7 +55,7 @@ impl Gateway {
     async fn relay_frames(&self, frames: &[u8], is_submission: bool) -> Result<Response, ApiError> {
         let request_guard = self.origin.start_request();
         let summary = summarize_requests(frames, is_submission).await;
-        let (expected_count, has_bid) =
+        let (counter, expected_count, has_bid) =
             summary.inspect_err(|_| self.penalize_request(frames.len()))?;
         if !has_bid {
             self.end_bid_wait();
@@ -75,7 +75,7 @@ impl Gateway {
             self.origin.clone(),
         );
         self.requests.send(request).await.map_err(|_| ProtocolError::Closed)?;
-        let state = Some((stream, AnswerCounter::default(), self.memory.clone(), guards));
+        let state = Some((stream, counter, self.memory.clone(), guards));
         let chunks = stream::unfold(state, move |state| async move {
             let (mut stream, mut counter, memory, guards) = state?;
             let mut chunk = Vec::with_capacity(CHUNK_BYTES);
@@ -89,19 +89,22 @@ impl Gateway {
     }
 }
 
-/// Returns the value of the [`AnswerCounter`] at which the response is complete, and whether a
-/// request submits a bid or withdrawal.
-async fn summarize_requests(frames: &[u8], is_submission: bool) -> Result<(usize, bool), ApiError> {
+/// Returns a counter for the response, the value at which that is complete, and whether a request
+/// submits a bid or withdrawal.
+async fn summarize_requests(
+    frames: &[u8],
+    is_submission: bool,
+) -> Result<(AnswerCounter, usize, bool), ApiError> {
     let describe_error = |error| {
         ErrorCode::InvalidRequest.with_message(format!("invalid or missing frame: {error}"))
     };
     let (mut reader, mut answer_count) = (FrameReader::new(frames, MAX_REQUEST_BYTES), 1usize);
-    let mut has_bid = false;
+    let (mut stream_ids, mut has_bid) = (Vec::new(), false);
     reader.read_frame::<Hello>().await.map_err(describe_error)?;
     loop {
         let request: Request = match reader.read_frame().await {
             Err(ProtocolError::Closed) if reader.get_buffered_bytes() == 0 => {
-                return Ok((answer_count, has_bid));
+                return Ok((AnswerCounter::new(stream_ids), answer_count, has_bid));
             }
             request => request.map_err(describe_error)?,
         };
@@ -118,7 +121,7 @@ async fn summarize_requests(frames: &[u8], is_submission: bool) -> Result<(usize
             has_bid =
                 decode_submission(transaction).is_ok_and(|it| it.get_body().operation.is_bid());
         }
-        answer_count =
-            if request.is_stream() { usize::MAX } else { answer_count.saturating_add(1) };
+        stream_ids.extend(request.get_stream_id());
+        answer_count += 1;
     }
 }

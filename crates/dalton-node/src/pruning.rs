@@ -224,7 +224,8 @@ impl Worker {
             find_archived_height(&confirmations.archives, copy_count, confirmations.now_ms);
         let covered_height = confirmations.find_covered_height(copy_count, &gaps);
         let unneeded_height = self.find_unneeded_height(history_start, last_height)?;
-        let prunable_height = archived_height.min(unneeded_height);
+        // The archives' last block stays: only its header proves which block follows their end time.
+        let prunable_height = archived_height.subtract_blocks(1).min(unneeded_height);
         self.prunable_block_count
             .store(prunable_height.0.saturating_sub(pruned_height.0), Ordering::Relaxed);
         // Archives read only prunable blocks, so their ranges always lag `unneeded_height`.
@@ -241,7 +242,7 @@ impl Worker {
                 time_left.as_secs_f64() / 3600.0
             );
         }
-        let mut target_height = covered_height.min(unneeded_height);
+        let mut target_height = covered_height.min(prunable_height);
         if target_height > pruned_height {
             self.next_advance_at = now + ADVANCE_INTERVAL;
             target_height = self.sample_archives(sampler, confirmations, &gaps, target_height)?;

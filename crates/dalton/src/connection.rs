@@ -93,12 +93,13 @@ impl ReaderArguments {
         client: &Client,
         subject: Option<&NamedAccount>,
     ) -> Result<()> {
-        let named_file = self.key.clone().or_else(|| subject?.key_file.clone());
-        let read_variable =
-            |name| std::env::var(name).ok().filter(|it| named_file.is_none() && !it.is_empty());
-        let default_account =
-            read_variable("DALTON_ACCOUNT").as_deref().map(parse_public_key).transpose()?;
-        if let Some(path) = read_variable("DALTON_KEY").map(PathBuf::from).or(named_file) {
+        let read_variable = |name| std::env::var(name).ok().filter(|it| !it.is_empty());
+        let subject_file =
+            subject.and_then(|it| it.key_file.clone()).filter(|_| self.key.is_none());
+        let default_account = read_variable("DALTON_ACCOUNT").filter(|_| subject_file.is_none());
+        let default_account = default_account.as_deref().map(parse_public_key).transpose()?;
+        let default_file = read_variable("DALTON_KEY").map(PathBuf::from);
+        if let Some(path) = self.key.clone().or(subject_file).or(default_file) {
             let reader = dalton_client::load_signer(&path, self.account.or(default_account))?;
             client.set_default_reader(Arc::new(reader));
         }

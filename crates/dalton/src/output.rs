@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::fmt::{self, Display};
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -89,6 +90,14 @@ pub fn format_field(label: &str, value: impl Display) -> String {
     format!("{label:<13} {value}\n")
 }
 
+static HAS_SUBMITTED: AtomicBool = AtomicBool::new(false);
+
+/// Must be called before a command sends a transaction. From then on, a report that cannot be
+/// written keeps its status, so that a script does not repeat a payment.
+pub fn record_submission() {
+    HAS_SUBMITTED.store(true, Ordering::Relaxed);
+}
+
 /// Write errors are ignored, except for a report: a closed pipe must not prevent cleanup.
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -120,9 +129,11 @@ impl Output {
     pub fn print_report(self, report: Report) -> ExitCode {
         let is_json = self.is_json && !report.json.is_null();
         let text = if is_json { format!("{:#}", report.json) } else { report.text };
-        // The status stays that of the result, so that a script does not repeat a payment.
         if let Err(error) = self.print_rows(&text) {
             self.print_notice(&format!("error: {error}"));
+            if report.status == ExitStatus::Success && !HAS_SUBMITTED.load(Ordering::Relaxed) {
+                return ExitCode::from(ExitStatus::Failure as u8);
+            }
         }
         ExitCode::from(report.status as u8)
     }

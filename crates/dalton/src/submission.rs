@@ -22,7 +22,7 @@ use crate::connection::ConnectionArguments;
 use crate::format::{describe_certificate, describe_proposal, format_path, format_time};
 use crate::input::parse_public_key;
 use crate::input::time::parse_timeout;
-use crate::output::{ExitStatus, Output, Report, format_field};
+use crate::output::{ExitStatus, Output, Report, format_field, record_submission};
 use crate::runtime::Interrupts;
 
 #[derive(clap::Args)]
@@ -229,10 +229,15 @@ impl Session {
             json["label"] = json!(label);
             elements.push(json);
         }
+        group.json["transactions"] = json!(elements);
+        if self.arguments.propose.is_some() {
+            let summary = format!("{} operations, of which none is sent", labels.len());
+            group.add_field("Proposed", summary, "proposal_count", labels.len());
+            return Ok(group);
+        }
         let qualifier = if (1..labels.len()).contains(&success_count) { "ONLY " } else { "" };
         let summary = format!("{qualifier}{success_count} of {} transactions", labels.len());
         group.add_field("Succeeded", summary, "success_count", success_count);
-        group.json["transactions"] = json!(elements);
         Ok(group)
     }
 
@@ -308,6 +313,7 @@ impl Session {
             let (client, transaction) = (self.client.clone(), Transaction::clone(transaction));
             // Printed before sending, so that the id is known however this process ends.
             self.output.print_notice(&format!("Submitting transaction {}", transaction.get_id()));
+            record_submission();
             tasks.spawn(
                 async move { (index, client.submit_with_options(transaction, options).await) },
             );
@@ -360,8 +366,16 @@ pub fn choose_certificate_path(
         Some(path) => add_number(path, number),
         None => format!("certificate-{}.json", hex::encode(&id.get_body_hash().0[..8])).into(),
     };
-    check_creatable(&path).with_context(|| format!("certificate file {}", path.display()))?;
+    if !has_certificate(&path, id) {
+        check_creatable(&path).with_context(|| format!("certificate file {}", path.display()))?;
+    }
     Ok(path)
+}
+
+/// A proposal that is submitted again can have the id of the earlier submission.
+fn has_certificate(path: &Path, id: TransactionId) -> bool {
+    path.is_file()
+        && files::load_certificate(path).is_ok_and(|file| file.certificate.inclusion.entry.id == id)
 }
 
 /// Finds the failures of saving a file that can be known before money moves or time is spent.
@@ -390,6 +404,10 @@ fn report_commit(
     } else if matches!(transaction.get_body().operation, Operation::CreateAuction { .. }) {
         let auction_id = AuctionId::from(entry.id);
         report.add_field("Auction", auction_id, "auction_id", auction_id);
+    }
+    if has_certificate(path, entry.id) {
+        report.add_field("Certificate", path.display(), "certificate_file", format_path(path));
+        return report;
     }
     let file = CertificateFile { certificate, transaction: Some(transaction) };
     save_certificate(report, &file, path)

@@ -41,5 +41,5 @@ class OperationFile:
         _native.save_file("OperationFile", path, format_json(self))
 
     def with_approval(self, key: PrivateKey) -> Self:
-        """Needs no connection. Check `proposal` first."""
+        """Needs no connection. Check `proposal` first, which hides a bid's amount and rate."""
         return parse_json(type(self), key._key.add_approval(format_json(self)))

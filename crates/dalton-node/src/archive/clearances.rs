@@ -8,10 +8,10 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use dalton_admission::{Origin, Resource};
-use dalton_client::read_system_time_ms;
+use dalton_client::{LookupError, read_system_time_ms};
 use dalton_client_protocol::{Clearance, QueryError, Reader};
 use dalton_types::{CommittedBlock, Height, Operation, Timestamp};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Context;
 
@@ -19,6 +19,11 @@ const LIFETIME_WHILE_CURRENT: Duration = Duration::from_secs(10);
 const LIFETIME_WHILE_BEHIND: Duration = Duration::from_secs(1);
 const MAX_CURRENT_BLOCK_AGE_MS: u64 = 1500;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the error of the client's cluster time.
+const CLOCK_ERROR_MS: u64 = 250;
+/// After this long, every current validator has the awaited block, and an entry has expired.
+const NEW_BLOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const NEW_BLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_ENTRY_COUNT: usize = 1 << 16;
 
 /// The blocks that the follower has received.
@@ -83,12 +88,8 @@ impl Clearances {
             return Ok(entry.clearance);
         }
         let min_height = blocks.last_height.max(context.archive.get_end().last_height);
-        let look_up = async {
-            let _turn = origin.acquire_turn(Resource::Inspection).await;
-            context.client.get_clearance(reader, min_height).await.ok()
-        };
-        let clearance = timeout(LOOKUP_TIMEOUT, Box::pin(look_up)).await.ok().flatten();
-        let clearance = clearance.ok_or(QueryError::ClearanceUnavailable)?;
+        let lookup = Box::pin(context.client.get_clearance(reader, min_height));
+        let clearance = query_validators(origin, lookup).await?;
         if clearance != Clearance::Anonymous {
             let mut entries = self.0.borrow_mut();
             if entries.len() == MAX_ENTRY_COUNT {
@@ -98,4 +99,29 @@ impl Clearances {
         }
         Ok(clearance)
     }
+}
+
+/// Runs `lookup` for a client at `origin`.
+pub async fn query_validators<T>(
+    origin: &Origin,
+    lookup: impl Future<Output = Result<T, LookupError>>,
+) -> Result<T, QueryError> {
+    let look_up = async {
+        let _turn = origin.acquire_turn(Resource::Inspection).await;
+        lookup.await.ok()
+    };
+    let result = timeout(LOOKUP_TIMEOUT, Box::pin(look_up)).await;
+    result.ok().flatten().ok_or(QueryError::ClearanceUnavailable)
+}
+
+/// Waits until the follower has received a block that closed after the call, unless it is behind.
+pub async fn wait_for_new_block(context: &Context, origin: &Origin) -> Result<(), QueryError> {
+    let time_ms = query_validators(origin, context.client.get_cluster_time()).await?;
+    let (time_ms, started_at) = (time_ms.add_ms(CLOCK_ERROR_MS), Instant::now());
+    while context.state.lock().received_blocks.last_time_ms < time_ms
+        && started_at.elapsed() < NEW_BLOCK_TIMEOUT
+    {
+        sleep(NEW_BLOCK_POLL_INTERVAL).await;
+    }
+    Ok(())
 }

@@ -17,8 +17,8 @@ use dalton_archive::{ArchiveError, BlockStream, TransactionLookup};
 use dalton_client::tls::TlsAcceptor;
 use dalton_client_protocol::{
     ARCHIVE_INDEX, Block, Clearance, DataSelection, Hello, MAX_STATEMENT_ENTRIES_PER_PAGE,
-    ProtocolError, Query, QueryError, Reader, Reply, Request, StatementCursor,
-    read_auction_history, read_auction_outcome, select_transaction_page,
+    NO_TRANSACTION_INDEX, ProtocolError, Query, QueryError, Reader, Reply, Request,
+    StatementCursor, read_auction_history, read_auction_outcome, select_transaction_page,
 };
 use dalton_http::GatewayConfig;
 use dalton_types::{
@@ -31,7 +31,7 @@ use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
 
 use super::Context;
-use super::clearances::Clearances;
+use super::clearances::{Clearances, query_validators, wait_for_new_block};
 use super::statements::Statements;
 use crate::NodeError;
 use crate::descriptors::ConnectionLimits;
@@ -163,15 +163,39 @@ impl Service for ArchiveServer {
         if let Some(&auctioneer) = self.auctioneers.borrow().get(&auction_id) {
             return Ok(auctioneer);
         }
-        let _slot = self.acquire_lookup_slot(connection).await?;
-        let block = self.read_events(self.resolve_last_height(auction_id, None).await?).await?;
-        let auction = block.find_finished_auction(auction_id).ok_or(QueryError::Unavailable)?;
+        let auctioneer = match self.find_stored_auctioneer(connection, auction_id).await {
+            // The store indexes only the results of sealed auctions.
+            Err(QueryError::NotRetained) => {
+                let lookup = self.context.client.get_auction(auction_id);
+                let auction = query_validators(&connection.origin, lookup).await?.value;
+                auction.ok_or(QueryError::NotRetained)?.auctioneer
+            }
+            result => result?,
+        };
         let mut auctioneers = self.auctioneers.borrow_mut();
         if auctioneers.len() == MAX_CACHED_AUCTIONEERS {
             auctioneers.clear();
         }
-        auctioneers.insert(auction_id, auction.summary.auctioneer);
-        Ok(auction.summary.auctioneer)
+        auctioneers.insert(auction_id, auctioneer);
+        Ok(auctioneer)
+    }
+
+    async fn has_auctioneer_role(
+        &self,
+        connection: &Connection,
+        account: PublicKey,
+    ) -> Result<bool, QueryError> {
+        let lookup = self.context.client.get_account(account);
+        let account = query_validators(&connection.origin, lookup).await?.value;
+        Ok(account.is_some_and(|account| account.roles.auctioneer))
+    }
+
+    async fn wait_for_new_block(
+        &self,
+        connection: &Connection,
+        _: Height,
+    ) -> Result<(), QueryError> {
+        wait_for_new_block(&self.context, &connection.origin).await
     }
 
     fn handle_requests(
@@ -268,7 +292,7 @@ impl ArchiveServer {
             Query::BlockContent { height, first_index } => {
                 let block = self.read_block(height).await?;
                 Reply::BlockContents(vec![match first_index {
-                    None => BlockContent::from_record(&block.record),
+                    None | Some(NO_TRANSACTION_INDEX) => BlockContent::from_record(&block.record),
                     Some(first_index) => select_transaction_page(&block, first_index),
                 }])
             }
@@ -309,6 +333,16 @@ impl ArchiveServer {
             (lookup, self.lookup_slots.acquire().await.expect("the semaphore is never closed"))
         };
         timeout(QUEUE_TIMEOUT, acquire_slot).await.map_err(|_| QueryError::Overloaded)
+    }
+
+    async fn find_stored_auctioneer(
+        &self,
+        connection: &Connection,
+        id: AuctionId,
+    ) -> Result<PublicKey, QueryError> {
+        let _slot = self.acquire_lookup_slot(connection).await?;
+        let block = self.read_events(self.resolve_last_height(id, None).await?).await?;
+        Ok(block.find_finished_auction(id).ok_or(QueryError::Unavailable)?.summary.auctioneer)
     }
 
     /// `None` is the height at which the auction finished.

@@ -7,10 +7,11 @@ use dalton_admission::Penalty;
 use dalton_client::read_system_time_ms;
 use dalton_client::tls::{ServerTls, TlsAcceptor};
 use dalton_client_protocol::{
-    ARCHIVE_INDEX, Clearance, Denial, Login, Query, QueryError, Reply, RequestId, Requirement, View,
+    ARCHIVE_INDEX, Clearance, Denial, Login, Query, QueryError, Reply, RequestId, Requirement,
+    StateAnswer, StateQuery, Statement, View,
 };
 use dalton_http::CountedReply;
-use dalton_types::{AuctionId, ChainContext, PrivateKey};
+use dalton_types::{ChainContext, Height, PrivateKey};
 use serde::{Deserialize, Serialize};
 
 use super::{Connection, Service};
@@ -72,7 +73,8 @@ pub struct StreamSender<'a, S> {
 
 impl<S: Service> StreamSender<'_, S> {
     pub(super) async fn check_access(&self) -> Result<(), QueryError> {
-        check_access(self.service, self.connection, self.requirement).await.map(drop)
+        let check = || check_access(self.service, self.connection, self.requirement);
+        confirm_denial(self.service, self.connection, Height(0), check).await.map(drop)
     }
 
     pub async fn send_reply(&self, reply: Reply) -> Result<(), QueryError> {
@@ -88,20 +90,75 @@ pub async fn answer_permitted_query(
     connection: &Connection,
     query: Query,
 ) -> Result<CountedReply, QueryError> {
-    check_access(service, connection, query.get_requirement()).await?;
+    let min_height = match query {
+        Query::Account { height, .. } | Query::State { height, .. } => height,
+        _ => Height(0),
+    };
+    let read = || read_permitted_reply(service, connection, query);
+    confirm_denial(service, connection, min_height, read).await
+}
+
+/// A block that this node has yet to commit may have granted the access, and the client may hold its
+/// certificate. So a key is denied only if `read` denies it again after a newer block.
+async fn confirm_denial<T, F: Future<Output = Result<T, QueryError>>>(
+    service: &impl Service,
+    connection: &Connection,
+    min_height: Height,
+    read: impl Fn() -> F,
+) -> Result<T, QueryError> {
+    let mut has_waited = false;
+    loop {
+        let denial = match read().await {
+            Err(QueryError::Denied(denial @ (Denial::UnknownKey | Denial::Forbidden))) => denial,
+            result => return result,
+        };
+        if has_waited {
+            return Err(denial.into());
+        }
+        if denial == Denial::UnknownKey {
+            connection.origin.add_penalty(Penalty::WastedVerification, std::time::Instant::now());
+        }
+        Box::pin(service.wait_for_new_block(connection, min_height)).await?;
+        has_waited = true;
+    }
+}
+
+async fn read_permitted_reply(
+    service: &impl Service,
+    connection: &Connection,
+    query: Query,
+) -> Result<CountedReply, QueryError> {
+    let mut requirement = query.get_requirement();
+    let lists_bids = matches!(query, Query::State { query: StateQuery::OpenBids { .. }, .. });
+    match check_access(service, connection, requirement).await {
+        Err(QueryError::NotRetained) if lists_bids => requirement = Requirement::AnyAccount,
+        result => drop(result?),
+    }
     let result = service.answer_query(connection, query).await;
     let memory = connection.count_decoded_value(&result);
-    // The client controls how long its query waits, so only a check after the read covers its data.
-    let mut view = check_access(service, connection, query.get_requirement()).await?;
-    let mut reply = result?;
-    for auction_id in reply.list_books() {
-        match add_own_auction(service, connection, &mut view, auction_id).await {
-            Err(QueryError::NotRetained) => {}
-            result => result?,
-        }
+    // An auction outside the state has no open bids, whoever its auctioneer is.
+    if result.as_ref().is_ok_and(|reply| !is_empty_bid_list(reply)) {
+        requirement = query.get_requirement();
     }
+    // The client controls how long its query waits, so only a check after the read covers its data.
+    let mut view = check_access(service, connection, requirement).await?;
+    let mut reply = result?;
+    // An anonymous selection would look like a block without the account's events.
+    if requirement == Requirement::AnyReader
+        && view.clearance == Clearance::Anonymous
+        && connection.login.get().is_some()
+        && matches!(reply, Reply::Committed(_) | Reply::BlockContents(_))
+    {
+        return Err(Denial::UnknownKey.into());
+    }
+    Box::pin(add_own_auctions(service, connection, &mut view, &reply)).await?;
     view.restrict_reply(query, &mut reply)?;
     Ok((reply, memory))
+}
+
+fn is_empty_bid_list(reply: &Reply) -> bool {
+    matches!(reply, Reply::Signed(signed) if matches!(&signed.statement,
+        Statement::State { answer: StateAnswer::OpenBids(bids), .. } if bids.is_empty()))
 }
 
 async fn check_access(
@@ -123,32 +180,43 @@ async fn check_access(
             return Err(Denial::TokenExpired.into());
         }
         view.clearance = service.find_clearance(connection, reader).await?;
-        // An anonymous answer would look like a block without the account's events.
-        if view.clearance == Clearance::Anonymous {
-            connection.origin.add_penalty(Penalty::WastedVerification, std::time::Instant::now());
+        if view.clearance == Clearance::Anonymous && requirement != Requirement::AnyReader {
             return Err(Denial::UnknownKey.into());
         }
     }
     if let Requirement::Book { auction_id, .. } = requirement
+        && let Clearance::Account(account) = view.clearance
         && view.check_requirement(requirement, is_validator).is_err()
+        && Box::pin(service.find_auctioneer(connection, auction_id)).await? == account
     {
-        add_own_auction(service, connection, &mut view, auction_id).await?;
+        view.own_auctions.insert(auction_id);
     }
     view.check_requirement(requirement, is_validator)?;
     Ok(view)
 }
 
-async fn add_own_auction(
+/// Fails with [`QueryError::NotRetained`] if the reader is an auctioneer, and this node cannot tell
+/// whether a book in `reply` is its own.
+async fn add_own_auctions(
     service: &impl Service,
     connection: &Connection,
     view: &mut View,
-    auction_id: AuctionId,
+    reply: &Reply,
 ) -> Result<(), QueryError> {
-    if let Clearance::Account(account) = view.clearance
-        && !view.own_auctions.contains(&auction_id)
-        && service.find_auctioneer(connection, auction_id).await? == account
-    {
-        view.own_auctions.insert(auction_id);
+    let Clearance::Account(account) = view.clearance else { return Ok(()) };
+    let mut has_unknown_book = false;
+    for (auction_id, stated_auctioneer) in view.list_hidden_books(reply) {
+        let auctioneer = match stated_auctioneer {
+            Some(auctioneer) => Ok(auctioneer),
+            None => service.find_auctioneer(connection, auction_id).await,
+        };
+        match auctioneer {
+            Err(QueryError::NotRetained) => has_unknown_book = true,
+            result => view.own_auctions.extend((result? == account).then_some(auction_id)),
+        }
+    }
+    if has_unknown_book && service.has_auctioneer_role(connection, account).await? {
+        return Err(QueryError::NotRetained);
     }
     Ok(())
 }

@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::cmp::Reverse;
 
 use dalton_client_protocol::{
-    AuctionCursor, HISTORY_REPLY_BYTES, PAGE_LENGTH, QueryError, Reply, StateAnswer, StateQuery,
-    Statement, read_auction_history, read_auction_outcome, select_transaction_page,
+    AuctionCursor, HISTORY_REPLY_BYTES, NO_TRANSACTION_INDEX, PAGE_LENGTH, QueryError, Reply,
+    StateAnswer, StateQuery, Statement, read_auction_history, read_auction_outcome,
+    select_transaction_page,
 };
 use dalton_ledger::{HeightUnavailable, Ledger};
 use dalton_types::{AuctionId, Height, PublicKey, SealedAuction};
@@ -36,7 +37,7 @@ impl Server {
         let height = self.resolve_height(connection, Some(height)).await?;
         let _turn = connection.acquire_load_turn().await;
         let content = match first_index {
-            None => self.blocks.load_events(height).await?,
+            None | Some(NO_TRANSACTION_INDEX) => self.blocks.load_events(height).await?,
             Some(first_index) => {
                 let block = self.blocks.load_block(DiskLane::Queries, height).await?;
                 select_transaction_page(&block, first_index)

@@ -132,10 +132,10 @@ impl Blocks {
         genesis_header: BlockHeader,
     ) -> Result<Reply, QueryError> {
         let find_block = move |reader: &BlockReader| {
+            // Read first, so that it excludes a block that is stored after the search.
+            let committed_height = reader.get_last_height();
             let Some(height) = reader.find_height_at_or_after(time_ms)? else {
-                return Ok(Err(QueryError::HeightNotReached {
-                    committed_height: reader.get_last_height(),
-                }));
+                return Ok(Err(QueryError::HeightNotReached { committed_height }));
             };
             let parent = match height.subtract_blocks(1) {
                 Height(0) => Some(genesis_header),

@@ -11,7 +11,7 @@ use dalton_client_protocol::{
     Reader, Reply, Request, RequestId, Requirement, TokenError, append_frame,
 };
 use dalton_http::{CountedReply, GatewayRequest, GatewayRequests};
-use dalton_types::{AuctionId, PublicKey};
+use dalton_types::{AuctionId, Height, PublicKey};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -64,6 +64,20 @@ pub trait Service: Sized + 'static {
         connection: &Connection,
         auction_id: AuctionId,
     ) -> Result<PublicKey, QueryError>;
+
+    async fn has_auctioneer_role(
+        &self,
+        connection: &Connection,
+        account: PublicKey,
+    ) -> Result<bool, QueryError>;
+
+    /// Waits until [`Self::find_clearance`] reflects `min_height` and every block that was certified
+    /// before this call.
+    async fn wait_for_new_block(
+        &self,
+        connection: &Connection,
+        min_height: Height,
+    ) -> Result<(), QueryError>;
 
     /// Returns the whole answer, whoever asks. Only [`answer_permitted_query`] may pass it on.
     async fn answer_query(
@@ -357,6 +371,25 @@ impl Service for Server {
             ledger.get_auction_at(&auction_id, ledger.get_height()).ok().flatten()
         });
         Ok(auction.await?.ok_or(QueryError::NotRetained)?.auctioneer)
+    }
+
+    async fn has_auctioneer_role(
+        &self,
+        connection: &Connection,
+        account: PublicKey,
+    ) -> Result<bool, QueryError> {
+        let account = self.inspect_ledger(connection, move |ledger, _| {
+            ledger.get_account_at(&account, ledger.get_height()).ok().flatten()
+        });
+        Ok(account.await?.is_some_and(|account| account.roles.auctioneer))
+    }
+
+    async fn wait_for_new_block(
+        &self,
+        connection: &Connection,
+        min_height: Height,
+    ) -> Result<(), QueryError> {
+        self.wait_for_cluster_time(connection, min_height).await
     }
 
     fn get_hello(&self) -> Hello {

@@ -26,6 +26,8 @@ use crate::health::get_replication_status;
 pub const MAX_BLOCK_STREAMS: usize = 256;
 /// How often a stream that waits for a block checks that the validator is current.
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the wait for a block at the cluster time, which lasts if the validator's clock is ahead.
+const NEW_BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Server {
     pub(super) async fn stream_blocks(
@@ -146,13 +148,33 @@ impl Server {
         if let Some((_, clearance)) = connection.clearance.get().filter(|known| known.0 == height) {
             return Ok(clearance);
         }
-        let inspect = move |ledger: &Ledger, status| (read_clearance(ledger, reader), status);
-        let (clearance, status) = self.inspect_ledger(connection, inspect).await?;
-        if clearance == Clearance::Anonymous {
-            check_current(&status)?;
-        }
+        let inspect = move |ledger: &Ledger, _| read_clearance(ledger, reader);
+        let clearance = self.inspect_ledger(connection, inspect).await?;
         connection.clearance.set(Some((height, clearance)));
         Ok(clearance)
+    }
+
+    /// Waits for a committed block whose time is at least the cluster time at the call.
+    pub(super) async fn wait_for_cluster_time(
+        &self,
+        connection: &Connection,
+        min_height: Height,
+    ) -> Result<(), QueryError> {
+        let mut status = self.get_status(connection).await?;
+        check_current(&status)?;
+        let ValidatorStatus { committed_height, cluster_time_ms, .. } = status;
+        if committed_height < min_height {
+            return Err(QueryError::HeightNotReached { committed_height });
+        }
+        let wait_for_blocks = async {
+            while status.committed_time_ms < cluster_time_ms {
+                self.wait_for_block(connection, status.committed_height.add_blocks(1)).await?;
+                status = self.get_status(connection).await?;
+            }
+            connection.clearance.set(None);
+            Ok(())
+        };
+        timeout(NEW_BLOCK_TIMEOUT, wait_for_blocks).await.unwrap_or(Err(QueryError::Unavailable))
     }
 
     pub(super) async fn wait_for_block(

@@ -11,7 +11,7 @@ use dalton_types::{ChainContext, Operation};
 use super::update_check::check_update;
 use crate::connection::ConnectionArguments;
 use crate::format::{describe_proposal, format_path, format_time};
-use crate::output::{Output, Report};
+use crate::output::{Output, Report, record_submission};
 use crate::runtime::Interrupts;
 use crate::submission::{Submission, choose_certificate_path};
 
@@ -98,6 +98,7 @@ impl SubmitArguments {
             choose_certificate_path(self.certificate.as_deref(), transaction.get_id(), None)?;
         let mut interrupts = Interrupts::register()?;
         output.print_notice(&format!("Submitting transaction {}", transaction.get_id()));
+        record_submission();
         let deadline = Some(Instant::now() + self.connection.timeout);
         let outcome = client.submit_with_options(
             transaction.clone(),

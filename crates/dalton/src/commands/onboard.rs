@@ -302,6 +302,7 @@ impl Onboarding {
         }))?;
         let deadline = Some(Instant::now() + self.timeout);
         let options = SubmitOptions { deadline, ..SubmitOptions::default() };
+        crate::output::record_submission();
         let results = self.client.submit_all(transactions.clone(), options).await;
         for (((line, _), transaction), result) in chunk.iter().zip(&transactions).zip(results) {
             self.summary.add_result(*line, transaction, result);

@@ -36,7 +36,7 @@ pub fn format_controls(controls: Option<OperatorControls>) -> String {
     }
 }
 
-/// Shows all that an approval commits to.
+/// Shows all that an approval commits to, except the content of a sealed bid.
 pub fn describe_proposal(OperationFile { proposal, approvals, .. }: &OperationFile) -> Report {
     let operation = json!(proposal.operation);
     let mut text = format_field("Sender", proposal.account.to_address())
@@ -47,6 +47,10 @@ pub fn describe_proposal(OperationFile { proposal, approvals, .. }: &OperationFi
             let (amount, bidder) = (format_amount(limit.limit_cents), limit.bidder.to_address());
             text += &format_field("Limit", format!("{amount} for {bidder}"));
         }
+    }
+    if matches!(proposal.operation, Operation::Bid { .. }) {
+        let warning = "the amount and rate are sealed, so only the proposer knows them";
+        text += &format_field("WARNING", warning);
     }
     text += &format_field("Valid until", format_time(proposal.expiry_ms));
     let approvers = Vec::from_iter(approvals.iter().map(|approval| approval.public_key));

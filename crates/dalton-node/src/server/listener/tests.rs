@@ -46,6 +46,14 @@ impl Service for QueryRecorder {
         Err(QueryError::Unavailable)
     }
 
+    async fn has_auctioneer_role(&self, _: &Connection, _: PublicKey) -> Result<bool, QueryError> {
+        Err(QueryError::Unavailable)
+    }
+
+    async fn wait_for_new_block(&self, _: &Connection, _: Height) -> Result<(), QueryError> {
+        Err(QueryError::Unavailable)
+    }
+
     async fn answer_query(&self, _: &Connection, query: Query) -> Result<Reply, QueryError> {
         self.queries.borrow_mut().push(query);
         Ok(Reply::Pending)

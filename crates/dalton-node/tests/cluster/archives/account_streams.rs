@@ -78,6 +78,32 @@ async fn a_stream_resumes_inside_a_pruned_block_and_reaches_new_ones() {
 }
 
 #[tokio::test]
+async fn a_stream_passes_the_last_block_of_archives_that_lag_beyond_the_retention() {
+    let mut fixture = Fixture::create(&["a", "b"], 500, true).await;
+    // The archives end at a window boundary between the old blocks and the new ones.
+    let time_ms = get_unix_time_ms().subtract_ms(10_000).0;
+    let window_ms = (500_000..600_000).find(|window_ms| time_ms % window_ms < 10_000).unwrap();
+    fixture.archives.iter_mut().for_each(|archive| archive.config.window_ms = window_ms);
+    fixture.register_archives().await;
+    (0..2).for_each(|index| fixture.start_archive(index));
+    let mut expected = Vec::from_iter(fixture.old_transfers.iter().map(|(it, _)| it.get_id()));
+    expected.extend(fixture.commit_transfers(1, 0).await);
+    fixture.wait_for_pruning().await;
+
+    let cluster = &mut fixture.cluster;
+    (0..VALIDATOR_COUNT).for_each(|index| cluster.stop_node(index));
+    for config in &mut cluster.configs {
+        let offset_ms = 1000 * (RETAINED_HISTORY_SECONDS + 10);
+        config.emulation.get_or_insert_default().source_clock.offset_ms = offset_ms.into();
+    }
+    cluster.start_nodes(0..VALIDATOR_COUNT).await;
+    let block_count = FIRST_PRUNING_HEIGHT.0 + 3 * PRUNING_INTERVAL_BLOCKS;
+    fixture.cluster.wait_for_height(0, fixture.get_tip().await.add_blocks(block_count)).await;
+    let mut stream = fixture.client.stream_account(fixture.get_sender(), Timestamp(0).into());
+    assert_eq!(list_ids(&read_entries(&mut stream, expected.len()).await), expected);
+}
+
+#[tokio::test]
 async fn a_reader_that_pauses_during_large_blocks_gets_each_entry_once() {
     let fixture = Fixture::create(&[], 500, false).await;
     let mut stream = fixture.client.stream_account(fixture.get_sender(), Timestamp(0).into());

@@ -46,19 +46,16 @@ fn a_removed_key_stops_reading_at_the_block_that_removes_it() {
         }
     };
     assert_answers("committed");
-    let mut stream = open_http_response(
-        nodes[0].http_address,
-        "/v1/stream?include_entries=true",
-        Some(&tokens[0]),
-    );
-    assert!(stream.any(|line| line == "event: block"));
+    let owner = files::load_private_key(&workspace.get_path("alice.key")).unwrap();
+    let path = format!("/v1/accounts/{}/stream?cursor=0", owner.get_public_key());
+    let mut stream = open_http_response(nodes[0].http_address, &path, Some(&tokens[0]));
+    assert!(stream.any(|line| line.contains(&id.to_string())));
 
-    let (_, removal_height) = commit_operation(Operation::RemoveKey { public_key });
+    let (removal_id, removal_height) = commit_operation(Operation::RemoveKey { public_key });
     wait_for_archive(&workspace, "followed_height", removal_height);
     assert_answers("forbidden");
     let last_data = stream.filter(|line| {
-        let height = line.strip_prefix("id: ").map(|text| Height(text.parse().unwrap()));
-        assert!(height < Some(removal_height), "the stream has delivered block {height:?}");
+        assert!(!line.contains(&removal_id.to_string()), "the stream has delivered the removal");
         line.starts_with("data:")
     });
     assert!(last_data.last().unwrap().contains("forbidden"));

@@ -1,0 +1,111 @@
+"""Statuses and messages of the `dalton` command."""
+
+import os
+import subprocess
+from pathlib import Path
+from typing import IO
+
+import pytest
+
+from dalton_ledger import Client, save_key
+
+from .cluster import DALTON, DAY_MS, Cluster
+from .readers import add_key, register_account
+
+
+def run_process(
+    cluster: Cluster,
+    directory: Path,
+    *arguments: object,
+    stdout: IO[str] | int = subprocess.PIPE,
+    **variables: str,
+) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        [DALTON, *map(str, arguments)],
+        cwd=directory,
+        env=os.environ | {"DALTON_GENESIS": str(cluster.genesis_file)} | variables,
+        stdout=stdout,
+        stderr=subprocess.PIPE,
+        text=True,
+        timeout=180,
+        check=False,
+    )
+
+
+def write_to_full_device(cluster: Cluster, *arguments: object) -> int:
+    """Returns the exit status."""
+    with Path("/dev/full").open("w") as device:
+        process = run_process(
+            cluster, cluster.directory, *arguments, "--timeout=120s", stdout=device
+        )
+    assert "cannot write to standard output" in process.stderr, process
+    return process.returncode
+
+
+@pytest.mark.parametrize("output_format", ["json", "csv", "text"])
+def test_statement_that_cannot_be_written_fails(cluster: Cluster, output_format: str) -> None:
+    period = "--from=2000-01-01T00:00Z", "--until=2001-01-01T00:00Z"
+    arguments = "account", "statement", "alice.key", *period, "--format", output_format
+    assert write_to_full_device(cluster, *arguments) == 1
+
+
+def test_lookup_that_cannot_be_written_fails(cluster: Cluster) -> None:
+    assert write_to_full_device(cluster, "account", "get", "alice.key") == 1
+
+
+def test_transfer_whose_report_cannot_be_written_succeeds(cluster: Cluster) -> None:
+    arguments = "transfer", "--to=bob.key", "--amount=0.01", "--key=alice.key"
+    assert write_to_full_device(cluster, *arguments) == 0
+
+
+def test_lookup_uses_account_variable(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    owner = register_account(cluster, client)
+    key = add_key(cluster, client, owner, None)
+    # Without an account, the key file alone does not name the reader.
+    save_key(tmp_path / "second.key", key.with_account(key.public_key))
+    account = owner.account.hex()
+    arguments = "account", "get", account, "--key=second.key", "--timeout=120s"
+    process = run_process(cluster, tmp_path, *arguments, "--account", account)
+    assert process.returncode == 0, process
+    process = run_process(cluster, tmp_path, *arguments, DALTON_ACCOUNT=account)
+    assert process.returncode == 0, process
+
+
+def test_proposed_sheet_is_not_reported_as_succeeded(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    auction_id = cluster.create_auction(client, DAY_MS // 2).hex()
+    (tmp_path / "bids.csv").write_text("bid_id,amount,rate\n1,100.00,4%\n2,300.00,4.1%\n")
+    options = "--sheet=bids.csv", "--propose=bid", "--key", cluster.directory / "alice.key"
+    process = run_process(
+        cluster, tmp_path, "auction", "bid", "--auction", auction_id, *options, "--timeout=120s"
+    )
+    assert process.returncode == 0, process
+    assert "Succeeded" not in process.stdout
+    assert "none is sent" in process.stdout
+    assert "the amount and rate are sealed" in process.stdout
+
+
+def test_proposal_can_be_submitted_again(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    save_key(tmp_path / "owner.key", register_account(cluster, client))
+    save_key(tmp_path / "second.key", register_account(cluster, client))
+    for arguments in (
+        ("account", "add-key", "second.key", "--key=owner.key", "--propose=proposal"),
+        ("transaction", "approve", "proposal", "--key=owner.key", "--output=approval"),
+    ):
+        process = run_process(cluster, tmp_path, *arguments)
+        assert process.returncode == 0, process
+    # Only submissions within one step of 30 s have the same id.
+    submission = "transaction", "submit", "approval", "--timeout=120s"
+    for _ in range(6):
+        process = run_process(cluster, tmp_path, *submission)
+        assert "NOT SAVED" not in process.stdout, process
+        assert process.returncode in (0, 3), process
+
+
+@pytest.mark.parametrize("scheme", ["PKCS11", " pkcs11"])
+def test_pkcs11_uri_never_becomes_a_key_file(cluster: Cluster, tmp_path: Path, scheme: str) -> None:
+    uri = f"{scheme}:token=bank;object=bidder"
+    process = run_process(cluster, tmp_path, "key", "generate", "--output", uri)
+    assert (process.returncode, list(tmp_path.iterdir())) == (1, [])
+    assert "PKCS #11" in process.stderr
