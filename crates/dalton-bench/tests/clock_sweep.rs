@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
-use self::common::check_failures;
+use self::common::{check_failures, list_failed_checks};
 
 const DURATION_S: f64 = 180.0;
 /// Covers the start, the warm-up and the wait for the last certificates.
@@ -137,4 +137,49 @@ fn block_time_is_within_50_ms_on_the_first_seeds() {
 #[ignore = "takes several CPU hours"]
 fn block_time_is_within_50_ms_on_2000_seeds() {
     check_seeds((1_000_000..1_001_000).chain(2_000_000..2_001_000), &[]);
+}
+
+/// The sources are 15 s fast when two validators crash, so the others vote at the cutoff's close. The
+/// sources are then repaired, and a quorum returns before the true cutoff.
+const PREMATURE_CUTOFF_VOTES: &str = r#"
+duration_s = 28
+
+[validators]
+count = 4
+
+[network]
+topology = { regions = ["a", "b", "c", "d"], round_trip_ms = [[1, 300, 300, 300], [300, 1, 300, 300], [300, 300, 1, 300], [300, 300, 300, 1]] }
+
+[load]
+tx_per_s = 1
+
+[[auctions]]
+cutoff_s = 25
+notice_s = 23
+leads_ms = [260, 280, 300, 350, 400]
+
+[[faults]]
+at_s = 5
+kind = "clock_step"
+validators = [0, 1, 2, 3]
+step_ms = 15000
+duration_s = 5.5
+
+[[faults]]
+at_s = 9.85
+kind = "kill"
+validators = [2, 3]
+
+[[faults]]
+at_s = 11
+kind = "restart"
+validators = [2]
+"#;
+
+#[test]
+fn cutoff_vote_from_before_a_backward_step_confirms_no_later_bid() {
+    let plan = Plan::new(Scenario::parse(PREMATURE_CUTOFF_VOTES).unwrap()).unwrap();
+    let report = simulate(Arc::new(plan), &mut |_, _, _| {});
+    assert!(!list_failed_checks(&report).contains("confirmed_inclusion"), "{report}");
+    assert!(report.refused_timely_bid_count >= 12, "{report}");
 }

@@ -439,6 +439,11 @@ impl Validator {
         let cutoff_ms = (transaction.get_body().operation.get_bid_auction())
             .map(|auction_id| ledger.find_auction_cutoff(&auction_id).unwrap_or(UNKNOWN_CUTOFF_MS))
             .filter(|&cutoff_ms| cutoff_ms > time_ms);
+        if cutoff_ms.is_some_and(|cutoff_ms| self.replica.has_premature_cutoff_vote(cutoff_ms))
+            && !self.replica.holds_transaction(&transaction.get_copy_id())
+        {
+            return Err(Refusal::Unavailable);
+        }
         let is_reserved = match cutoff_ms {
             Some(cutoff_ms) => self.bid_reserve.is_eligible(time_ms, cutoff_ms, &sender),
             None if transaction.get_body().operation.is_control() => {

@@ -197,6 +197,10 @@ impl CutoffCertifier {
         }
     }
 
+    pub fn has_vote(&self, close_ms: Timestamp, voter: ValidatorIndex) -> bool {
+        self.closes.get(&close_ms).is_some_and(|close| close.store.get_vote(voter).is_some())
+    }
+
     pub fn handle_message(
         &mut self,
         context: &mut CutoffContext<'_>,

@@ -30,6 +30,14 @@ impl<A: Application> Replica<A> {
         self.close_deadline.and(self.cutoff_deadline)
     }
 
+    /// Returns whether the clock has stepped back from a close at which this validator voted for
+    /// `cutoff_ms`. That vote stays valid, and states that it lists every timely bid.
+    pub fn has_premature_cutoff_vote(&self, cutoff_ms: Timestamp) -> bool {
+        let close_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
+        self.time_voter.get_handled_close() < close_ms
+            && self.cutoffs.has_vote(close_ms, self.env.identity.index)
+    }
+
     /// Casts and returns the time vote for the last close up to `reading`, if one is due.
     pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         self.accept_arrivals();
