@@ -20,9 +20,10 @@ use dalton_validator::PeerMessage;
 use super::install::{Installation, PendingRecovery};
 use super::{RecoveryError, RecoveryFile, Result};
 use crate::NodeConfig;
-use crate::membership::Membership;
+use crate::membership::{Membership, replace_keys};
 use crate::peers::send_message;
 use crate::proof_exchange::ProofExchange;
+use crate::upgrade::find_required_release;
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -134,8 +135,8 @@ impl VoteExchange {
         Ok(())
     }
 
-    /// Follows the updates after the recovery, which can replace every key and address. Until there
-    /// is one, waiting peers still use the keys from before the proposal.
+    /// Links to the keys that finished peers use. Until an update follows the recovery, a validator
+    /// that a prepared block removes can be the only one with the blocks, so it keeps its link.
     fn update_links(
         &self,
         config: &NodeConfig,
@@ -143,10 +144,19 @@ impl VoteExchange {
         chain: &ConfigurationChain,
     ) -> Result<()> {
         network.set_configuration_proofs(chain.get_proofs());
+        let (membership, latest) =
+            (&self.installation.local.membership, &chain.get_latest().validators);
+        let linked = &membership.linked_context;
         if self.list_new_proofs(chain).len() > self.list_changes().len() {
-            let addresses =
-                config.list_peer_addresses(chain, self.installation.local.identity.index)?;
-            network.set_validators(&chain.get_latest().validators, &addresses)?;
+            network
+                .set_validators(latest, &config.list_peer_addresses(chain, membership.index)?)?;
+        } else if chain.get_latest().configuration_number > linked.configuration_number {
+            let peers =
+                linked.validators.iter_entries().filter(|(index, _)| *index != membership.index);
+            let keys = peers.filter_map(|(index, _)| Some((index, latest.get_public_key(index)?)));
+            if let Some(context) = replace_keys(linked, keys) {
+                network.set_validators(&context.validators, &membership.peer_addresses)?;
+            }
         }
         Ok(())
     }
@@ -267,7 +277,8 @@ impl VoteExchange {
     }
 
     /// Returns whether another recovery is committed, or this one is and its proofs are out of reach:
-    /// the peers have pruned its blocks, or it has retired this key.
+    /// the peers have pruned its blocks, or it has retired this key. A later release continues the
+    /// exchange after a switch.
     fn is_obsolete(&self) -> bool {
         let local = &self.installation.local;
         let chain = local.membership.configurations.get_chain();
@@ -276,6 +287,7 @@ impl VoteExchange {
         let is_out_of_reach = validators.sum_stake(peers) >= validators.get_witness_stake()
             || validators.find_index(&local.identity.signer.get_public_key()).is_none();
         !self.list_conflicting_proofs(&chain).is_empty()
+            || find_required_release(chain.get_latest()).is_some()
             || (self.list_new_proofs(&chain).len() >= self.list_changes().len() && is_out_of_reach)
     }
 }

@@ -944,3 +944,35 @@ async fn a_late_installer_learns_the_addresses_of_its_peers_from_its_endpoints()
     }
     cluster.assert_last_installer_votes().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_validators_follow_the_only_finished_one_to_its_rotated_key() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let (key, key_file) = (PrivateKey::generate(), cluster.directory.path().join("new-key"));
+    files::save_private_key(&key_file, &key).unwrap();
+    let (index, public_key) = (ValidatorIndex(2), key.get_public_key());
+    let rotation = cluster.sign_update(ConfigurationChange::RotateKey { index, public_key });
+    cluster.prepare_without_commit(&rotation).await;
+    let proposal = cluster.propose_from_reports(0..3);
+    let find_new_key = |index| (index == 2).then_some(key_file.as_path());
+    let approvals = [0, 1, 2].map(|index| {
+        let (config, proposal) = (&cluster.configs[index], copy_file(&proposal));
+        let mut checked =
+            CheckedRecovery::check_proposal(config, proposal, Default::default()).unwrap();
+        find_new_key(index).inspect(|path| checked.add_new_key(path).unwrap());
+        checked.sign_approval(0).unwrap()
+    });
+    let commit_votes = [0, 1, 2].map(|index| {
+        let (config, proposal) = (&cluster.configs[index], copy_file(&proposal));
+        install_recovery(config, proposal, &approvals, find_new_key(index)).unwrap().commit_votes
+    });
+    cluster.install_proposal(2, &proposal, &commit_votes).unwrap();
+    cluster.configs[2].key_file = key_file;
+    cluster.start_node(2, None);
+    let starts = [0, 1].map(|index| cluster.spawn_start(index));
+    wait_until(async || starts.iter().all(JoinHandle::is_finished)).await;
+    for (index, start) in starts.into_iter().enumerate() {
+        cluster.nodes[index] = Some(start.join().unwrap().unwrap());
+    }
+    cluster.commit_transfers(1).await;
+}
