@@ -1,6 +1,7 @@
 //! Checking and sealing bids.
 
 use dalton_auction::{FinalBid, clear_bids};
+use dalton_sealing::SealingError;
 use dalton_types::{AuctionId, BidContent, BidderLimits, ChainId, SealingKey};
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
@@ -38,7 +39,10 @@ impl BidSealer {
                 &SealingKey(sealing_key),
             )
         });
-        sealer.map(Self).map_err(to_format_error)
+        sealer.map(Self).map_err(|error| match error {
+            SealingError::SecretUnavailable(_) => PyOSError::new_err(error.to_string()),
+            SealingError::InvalidSealingKey(_) => to_format_error(error),
+        })
     }
 
     fn seal_bid(&self, bid_id: u32, version: u32, plaintext: [u8; 32]) -> PyResult<Vec<u8>> {

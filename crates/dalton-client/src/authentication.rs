@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use dalton_types::{PublicKey, Signer, Timestamp};
 use futures_util::future::BoxFuture;
+use tokio::time::Instant;
 
 use crate::configurations::exchange_query;
 use crate::connection::{Connection, ConnectionError, Transport};
@@ -30,6 +31,8 @@ pub(crate) struct Authenticator {
     pub archive_keys: Mutex<Vec<(String, PublicKey)>>,
     /// By URL.
     http_ports: Mutex<HashMap<String, HttpPort>>,
+    /// The time and the error of the last token that `reader` has failed to sign.
+    signing_failure: Mutex<Option<(Instant, String)>>,
 }
 
 #[derive(Default)]
@@ -45,8 +48,8 @@ struct HttpPort {
 impl Authenticator {
     pub fn new(configurations: SharedConfigurations, reader: Option<Arc<dyn Signer>>) -> Self {
         let reader = reader.map_or_else(OnceLock::new, OnceLock::from);
-        let (archive_keys, http_ports) = Default::default();
-        Self { configurations, reader, archive_keys, http_ports }
+        let (archive_keys, http_ports, signing_failure) = Default::default();
+        Self { configurations, reader, archive_keys, http_ports, signing_failure }
     }
 
     /// Fails if the address or the ledger has another key than `key` for `endpoint`. The ledger has
@@ -85,8 +88,21 @@ impl Authenticator {
         self.reader.get().is_some_and(|reader| reader.is_blocking())
     }
 
+    /// A link sends its queries without a token if signing fails, so that its submissions continue.
+    /// This explains a denial of a query that started at `started_at`.
+    pub fn find_signing_failure(&self, started_at: Instant) -> Option<String> {
+        let (failed_at, error) = lock_mutex(&self.signing_failure).clone()?;
+        (failed_at >= started_at).then_some(error)
+    }
+
     /// Returns `None` without a reader.
     pub async fn sign_token(&self, audience: Audience) -> io::Result<Option<ReadToken>> {
+        self.run_signer(audience).await.inspect_err(|error| {
+            *lock_mutex(&self.signing_failure) = Some((Instant::now(), error.to_string()))
+        })
+    }
+
+    async fn run_signer(&self, audience: Audience) -> io::Result<Option<ReadToken>> {
         let Some(reader) = self.reader.get().cloned() else { return Ok(None) };
         let context = self.configurations.get_latest();
         let sign_token = move || ReadToken::try_sign(&context, &*reader, audience).map(Some);

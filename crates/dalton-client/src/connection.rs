@@ -16,7 +16,7 @@ use crate::authentication::Authenticator;
 use crate::http::{self, HttpReader, HttpWriter, describe_error_chain};
 use crate::protocol::{
     Audience, FrameReader, HandshakeError, Hello, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES,
-    ProtocolError, Request, Requirement, Response, encode_frame,
+    ProtocolError, ReadToken, Request, Requirement, Response, append_frame, encode_frame,
 };
 use crate::resolver::Resolver;
 use crate::tls::{ClientTls, export_session_id, start_node_key_session};
@@ -159,6 +159,16 @@ async fn write_and_flush(
     writer.flush().await
 }
 
+/// Moves the requests that need a token from `frames` to the end of `private_frames`.
+pub(crate) async fn move_private_frames(frames: &mut Vec<u8>, private_frames: &mut Vec<u8>) {
+    let all_frames = std::mem::take(frames);
+    let mut requests = FrameReader::new(&all_frames[..], MAX_REQUEST_BYTES);
+    while let Ok(request) = requests.read_frame::<Request>().await {
+        let is_public = request.get_requirement() == Requirement::Public;
+        append_frame(if is_public { frames } else { private_frames }, &request);
+    }
+}
+
 async fn needs_token(frames: &[u8]) -> bool {
     let mut requests = FrameReader::new(frames, MAX_REQUEST_BYTES);
     while let Ok(request) = requests.read_frame::<Request>().await {
@@ -171,21 +181,34 @@ async fn needs_token(frames: &[u8]) -> bool {
 
 impl Writer {
     pub async fn write_frames(&mut self, frames: &[u8]) -> std::io::Result<()> {
+        let mut token = None;
+        if let Some((audience, authenticator)) = self.find_anonymous_session()
+            && (!authenticator.is_reader_blocking() || needs_token(frames).await)
+        {
+            token = authenticator.sign_token(audience).await?;
+        }
+        self.write_with_token(token, frames).await
+    }
+
+    /// Returns the audience of a TLS session on which no token has been sent yet.
+    pub fn find_anonymous_session(&self) -> Option<(Audience, Arc<Authenticator>)> {
+        let Self::Tcp { anonymous_session: Some((id, authenticator)), .. } = self else {
+            return None;
+        };
+        Some((Audience::TlsSession(*id), authenticator.clone()))
+    }
+
+    /// `token` must be for [`Self::find_anonymous_session`].
+    pub async fn write_with_token(
+        &mut self,
+        token: Option<ReadToken>,
+        frames: &[u8],
+    ) -> std::io::Result<()> {
         match self {
             Self::Tcp { sink, anonymous_session } => {
-                if let Some((session_id, authenticator)) = anonymous_session
-                    && (!authenticator.is_reader_blocking() || needs_token(frames).await)
-                {
-                    match authenticator.sign_token(Audience::TlsSession(*session_id)).await {
-                        Ok(Some(token)) => {
-                            sink.write_all(&encode_frame(&Request::Authenticate(token.into())))
-                                .await?;
-                            *anonymous_session = None;
-                        }
-                        Ok(None) => {}
-                        // The submissions among `frames` need no token.
-                        Err(error) => return write_and_flush(sink, frames).await.and(Err(error)),
-                    }
+                if let Some(token) = token {
+                    sink.write_all(&encode_frame(&Request::Authenticate(token.into()))).await?;
+                    *anonymous_session = None;
                 }
                 write_and_flush(sink, frames).await?
             }

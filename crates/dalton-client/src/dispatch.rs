@@ -9,7 +9,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Endpoint;
-use crate::connection::{Connection, ConnectionError, Reader, Writer, read_until_silence};
+use crate::connection::{
+    Connection, ConnectionError, Reader, Writer, move_private_frames, read_until_silence,
+};
 use crate::link::{Link, PROBE_REQUEST_ID};
 use crate::protocol::submitter::{DisconnectCause, get_commit_age};
 use crate::protocol::{Hello, Reply, Response};
@@ -151,20 +153,36 @@ fn record_frame(tracker: &Tracker, link: &Link, round_trip: Option<Duration>) {
     }
 }
 
-/// All frames that are queued during one write share the next.
+/// All frames that are queued during one write share the next. Only private queries wait for a
+/// hardware key's token.
 async fn write_requests(
     link: &Link,
     writer: &mut Writer,
     monitor: &ConnectionMonitor,
 ) -> Result<Infallible, ConnectionError> {
-    let mut frames = Vec::new();
+    let (mut frames, mut private_frames, mut signing) = (Vec::new(), Vec::new(), JoinSet::new());
     loop {
         link.take_frames(&mut frames);
+        if let Some((audience, authenticator)) = writer.find_anonymous_session()
+            && authenticator.is_reader_blocking()
+        {
+            move_private_frames(&mut frames, &mut private_frames).await;
+            if !private_frames.is_empty() && signing.is_empty() {
+                signing.spawn(async move { authenticator.sign_token(audience).await.ok()? });
+            }
+        }
         if !frames.is_empty() {
             monitor.record_write();
         }
         writer.write_frames(&frames).await?;
-        link.demand.notified().await;
+        tokio::select! {
+            () = link.demand.notified() => {}
+            Some(token) = signing.join_next() => {
+                monitor.record_write();
+                let frames = std::mem::take(&mut private_frames);
+                writer.write_with_token(token.ok().flatten(), &frames).await?;
+            }
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use dalton_types::{CertifiedHeader, EventCertificate, Height};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::stream::MAX_RETRY_DELAY;
 use crate::{Client, LookupError};
 
 /// The events of this many blocks are fetched at once, so that a round trip may exceed the block
@@ -56,6 +57,7 @@ impl Client {
                 Err(LookupError::TimedOut { .. } | LookupError::HeightNotReached(_)) => {
                     tokio::time::sleep(crate::client::MIN_LOOKUP_DELAY).await;
                 }
+                Err(LookupError::SigningFailed(_)) => tokio::time::sleep(MAX_RETRY_DELAY).await,
                 events => return Ok(EventBlock { certified, events: events? }),
             }
         }

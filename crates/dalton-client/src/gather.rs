@@ -98,6 +98,7 @@ impl Validators {
         mut verify_reply: impl FnMut(ValidatorIndex, Reply) -> Result<Option<T>, VerifyError>,
     ) -> Option<Result<T, LookupError>> {
         self.start_survey();
+        let started_at = Instant::now();
         let configuration_number = self.get_context().configuration_number;
         let mut replies = JoinSet::new();
         let [mut asked, mut answered, mut not_retained, mut not_reached, mut denied] =
@@ -106,7 +107,7 @@ impl Validators {
         let bulk_source = lock_mutex(&self.bulk_source).filter(|_| has_large_reply(query));
         let mut sources = ValidatorMask::EMPTY;
         let mut transfer = Transfer {
-            started_at: Instant::now(),
+            started_at,
             timeout: self.transfer_timeout,
             trial_delay: FIRST_TRIAL_DELAY,
             trial_sources: ValidatorMask::EMPTY,
@@ -213,6 +214,10 @@ impl Validators {
                             // The next attempt has a new token.
                             QueryError::Denied(Denial::TokenExpired) => {}
                             QueryError::Denied(denial) => {
+                                let failure = self.authenticator.find_signing_failure(started_at);
+                                if let (Denial::KeyRequired, Some(error)) = (denial, failure) {
+                                    return Some(Err(LookupError::SigningFailed(error)));
+                                }
                                 denied |= ValidatorMask::from(index);
                                 if self.has_witness_stake(denied) {
                                     return Some(Err(LookupError::Denied(denial)));

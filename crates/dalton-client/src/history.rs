@@ -117,9 +117,11 @@ impl Client {
             let certificate = match self.retry_lookup(look_up_events).await {
                 Ok(block) => self.certify_events(&block, |it| it.is_result_of(id)).pop(),
                 // The result is public, also where the reader gets no selection of the block.
-                Err(LookupError::Denied(_) | LookupError::NotRetained) => {
-                    self.find_auction_result(id).await?
-                }
+                Err(
+                    LookupError::Denied(_)
+                    | LookupError::NotRetained
+                    | LookupError::SigningFailed(_),
+                ) => self.find_auction_result(id).await?,
                 Err(error) => return Err(error),
             };
             if let Some(certificate) = certificate {

@@ -347,10 +347,13 @@ impl Target {
             self.pool.get(url)
         };
         let authenticator = self.transport.authenticator.as_ref().filter(|_| group.needs_token);
-        if let Some(authenticator) = authenticator
-            && let Some(token) = authenticator.get_http_token(&self.endpoint).await?
-        {
-            request = request.header(TOKEN_HEADER, token.to_string());
+        if let Some(authenticator) = authenticator {
+            match authenticator.get_http_token(&self.endpoint).await {
+                Ok(Some(token)) => request = request.header(TOKEN_HEADER, token.to_string()),
+                // These connections carry no submission, and their callers try again.
+                Err(error) if group.has_stream || self.endpoint.is_archive() => return Err(error),
+                Ok(None) | Err(_) => {}
+            }
         }
         let response = request.send().await.map_err(convert_error)?;
         if let Some((host, address)) = self.url.host_str().zip(response.remote_addr()) {

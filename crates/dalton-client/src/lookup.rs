@@ -137,7 +137,7 @@ impl Validators {
         };
         // A height that is no longer retained only means that this attempt was slow.
         let attempt = self.query_validators(query, GapPolicy::AskAll, verify_reply).await;
-        attempt.filter(|result| matches!(result, Ok(_) | Err(LookupError::Denied(_))))
+        attempt.filter(|result| !matches!(result, Err(LookupError::NotRetained)))
     }
 
     /// Returns a range that holds an honest validator's committed height, raised to the highest

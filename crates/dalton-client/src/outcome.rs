@@ -128,7 +128,7 @@ pub enum LookupError {
     UnfinishedAuction(AuctionId),
     #[error("no endpoint leads to a voting validator ({detail})")]
     Misdirected { detail: String },
-    #[error("cannot sign the transaction: {0}")]
+    #[error("cannot sign with the key: {0}")]
     SigningFailed(String),
     #[error("validator {0} has no endpoint")]
     NoEndpoint(ValidatorIndex),

@@ -1,6 +1,7 @@
 //! Private reads, on validator and archive processes with the default `read_access`.
 
 mod archive_urls;
+mod failing_signer;
 pub mod fixture;
 mod revocation;
 mod stalled_readers;
