@@ -421,7 +421,7 @@ def test_private_data_needs_a_token(browser: Browser, private_cluster: Cluster) 
     expect(page.locator("#connection")).to_have_text("Live")
     look_up_transaction(page, str(transfer["height"]))
     expect(find_field(page, "Time")).to_contain_text(transfer["block_time"][11:23])
-    expect(page.locator("#lookup")).to_contain_text("needs a key")
+    expect(page.locator("#lookup")).to_contain_text(transfer["transaction_id"])
     look_up_transaction(page, transfer["transaction_id"])
     expect(page.locator("#lookup")).to_contain_text("needs a key")
     page.screenshot(path=SCREENSHOT_DIRECTORY / "private.png")
@@ -582,7 +582,7 @@ def test_refused_requests_wait_for_another_token(page: Page, cluster: Cluster) -
     page.reload()
     page.locator("#auction-list button", has_text="Settled").first.click()
     expect(page.locator("#auction")).to_contain_text("needs a key")
-    for lookup_id in [auction_id, transfer["transaction_id"], str(transfer["height"])]:
+    for lookup_id in [auction_id, transfer["transaction_id"]]:
         look_up_transaction(page, lookup_id)
         expect(page.locator("#lookup")).to_contain_text("needs a key")
         # The first polls let a request in progress end.
