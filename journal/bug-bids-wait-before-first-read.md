@@ -16,6 +16,7 @@ The frames route measured no wait at all, and a restart forgot every refusal and
 | An HTTP request | Each POST waits from its head on, except while its client has yet to send the body |
 | The frames route's pipe | Until the host has drained it |
 | Admission | A bid's `received_at` is its socket's arrival time |
+| Input that is discarded unread, with a displaced connection or a refused body | It counts as a refusal. Reading the fix found this |
 | A process that was paused | The protocol thread takes a sample itself if the last is over 20 ms old |
 | A process that has stopped | A restart counts as a refused connection, which flags the cutoffs of the next 30 s |
 

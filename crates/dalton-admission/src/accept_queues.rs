@@ -117,7 +117,7 @@ impl AcceptQueues {
         queue.consecutive_count += 1;
         if queue.consecutive_count >= self.backlog {
             // The queue may have been full, and a dropped handshake may have preceded a bid.
-            self.origins.bid_waits.record_refusal(now);
+            self.origins.bid_waits.record_refusal();
         }
         let origin = self.origins.create_origin(address.ip(), now);
         if index == 0 {

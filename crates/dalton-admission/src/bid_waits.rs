@@ -62,11 +62,12 @@ impl BidWaits {
     }
 
     /// Records the refusal of a connection or request that may have carried a bid.
-    pub fn record_refusal(&self, arrived_at: Instant) {
-        self.0.first_refused_at.store_minimum(arrived_at);
+    /// Until now it has counted as waiting.
+    pub fn record_refusal(&self) {
+        self.0.first_refused_at.store_minimum(Instant::now());
     }
 
-    /// Returns the first arrival among the refusals since the last call.
+    /// Returns the time of the first refusal since the last call.
     pub fn take_first_refusal(&self) -> Option<Instant> {
         self.0.first_refused_at.take_instant()
     }

@@ -30,6 +30,7 @@ pub struct ConnectionPermit {
     pub origin: Origin,
     /// The limit is reached, so the connection must only be told that.
     pub is_refused: bool,
+    bid_waits: BidWaits,
     slot: Slot,
     descriptor: OwnedSemaphorePermit,
 }
@@ -68,16 +69,20 @@ impl Listener {
             let times = self.bid_waits.monitor_socket(&stream, arrived_at);
             let Ok(socket) = times.and_then(|times| ClientSocket::new(stream, &origin, times))
             else {
-                self.bid_waits.record_refusal(arrived_at);
+                self.bid_waits.record_refusal();
                 continue;
             };
             let slot = self.slots.acquire_slot(&origin);
             let is_refused = slot.is_none();
             if is_refused {
-                self.bid_waits.record_refusal(arrived_at);
+                self.bid_waits.record_refusal();
             }
             if let Some(slot) = slot.or_else(|| self.refusal_slots.acquire_slot(&origin)) {
-                return (socket, ConnectionPermit { origin, is_refused, slot, descriptor });
+                let bid_waits = self.bid_waits.clone();
+                return (
+                    socket,
+                    ConnectionPermit { origin, is_refused, bid_waits, slot, descriptor },
+                );
             }
         }
     }
@@ -94,7 +99,11 @@ impl ConnectionPermit {
         let connection = self.origin.run_uncounted_task(thread, connection);
         let lifetime = if self.is_refused { REFUSAL_TIMEOUT } else { Duration::MAX };
         async move {
-            let _ = timeout(lifetime, self.slot.run_until_evicted(connection)).await;
+            let result = timeout(lifetime, self.slot.run_until_evicted(connection)).await;
+            if matches!(result, Ok(None | Some(None))) {
+                // An eviction discards the unread input.
+                self.bid_waits.record_refusal();
+            }
             drop(self.descriptor);
         }
     }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dalton_admission::{InputMonitor, Listener, Origins};
+use dalton_admission::{InputMonitor, Listener, MEMORY_BUDGET_BYTES, Origins, Thread};
 use futures_util::FutureExt;
 use socket2::{Domain, Socket, Type};
 use tokio::io::AsyncReadExt;
@@ -99,5 +99,21 @@ async fn a_refused_connection_counts_as_a_refused_bid() {
         assert_eq!(permit.is_refused, is_refused);
         assert_eq!(origins.bid_waits.take_first_refusal().is_some(), is_refused);
         connections.push((client, socket, permit.origin.start_request(), permit));
+    }
+}
+
+#[tokio::test]
+async fn only_an_evicted_connection_counts_as_a_refused_bid() {
+    let origins = Origins::default();
+    let (mut listener, port) = create_listener("127.0.0.1:0", &origins, 2);
+    let mut permits = Vec::new();
+    for _ in 0..3 {
+        let _client = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        permits.push(listener.accept_connection().await.1);
+    }
+    let _memory = permits[1].origin.reserve_memory(MEMORY_BUDGET_BYTES + 1);
+    for (permit, is_evicted) in permits.into_iter().zip([true, true, false]) {
+        permit.run_connection(Thread::Http, async {}).await;
+        assert_eq!(origins.bid_waits.take_first_refusal().is_some(), is_evicted);
     }
 }

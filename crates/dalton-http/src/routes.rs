@@ -234,7 +234,7 @@ impl Gateway {
         has_bid: bool,
     ) -> Result<T, ApiError> {
         if has_bid && admission.is_err() {
-            self.config.origins.bid_waits.record_refusal(self.origin.get_arrival_time());
+            self.config.origins.bid_waits.record_refusal();
         }
         admission
     }
@@ -306,8 +306,9 @@ impl Gateway {
         }));
         let read_chunks = async {
             check_size(announced_bytes as usize)?;
-            let _read_permit =
-                self.admit_body(Resource::AnnouncedBodyBytes, admitted_bytes as usize).await?;
+            // The unread part of a refused body may have a bid.
+            let admission = self.admit_body(Resource::AnnouncedBodyBytes, admitted_bytes as usize);
+            let _read_permit = self.report_refused_bid(admission.await, true)?;
             let mut bytes = Vec::new();
             let mut permit = self.memory.reserve_bytes(&bytes)?;
             let mut has_bid = false;
@@ -317,7 +318,7 @@ impl Gateway {
                 drop(permit);
                 bytes.extend_from_slice(&chunk);
                 has_bid = has_bid || contains_bid(&bytes, bytes.len() - chunk.len());
-                permit = self.report_refused_bid(self.memory.reserve_bytes(&bytes), has_bid)?;
+                permit = self.report_refused_bid(self.memory.reserve_bytes(&bytes), true)?;
             }
             Ok(RequestBody { bytes, _reservation: permit, has_bid })
         };

@@ -187,6 +187,7 @@ async fn only_a_body_with_a_bid_counts_as_waiting_while_the_host_has_not_read_it
             }
         };
         tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_end).await.unwrap();
+        assert_eq!(origins.bid_waits.take_first_refusal().is_some(), expected, "it has no answer");
     }
 }
 

@@ -126,6 +126,7 @@ struct Progress {
     indexes: HashMap<TransactionId, Vec<usize>>,
     /// `None` until the node accepts or refuses the transaction.
     outcomes: Vec<Option<Outcome>>,
+    has_bid: bool,
     unanswered_count: usize,
     pending_count: usize,
     blocks: Vec<Arc<CertifiedHeader>>,
@@ -140,6 +141,7 @@ impl Progress {
         for (index, HexBytes(bytes)) in transactions.into_iter().enumerate() {
             let transaction = decode_submission(&bytes);
             let is_bid = transaction.as_ref().is_ok_and(|it| it.get_body().operation.is_bid());
+            self.has_bid |= is_bid;
             self.misdirections.push(match stake {
                 _ if host == ARCHIVE_INDEX => Some(Misdirection::Archive),
                 None => Some(Misdirection::Removed),
@@ -253,6 +255,9 @@ pub async fn submit_transactions(
             "the node neither accepted nor refused the transaction within {timeout:?}"
         )),
     };
+    if progress.has_bid && progress.unanswered_count > 0 {
+        gateway.config.origins.bid_waits.record_refusal();
+    }
     let Progress { outcomes, blocks, .. } = progress;
     let highest_block = blocks.iter().max_by_key(|block| block.header.height);
     let configurations = highest_block.map(|block| gateway.find_proofs(block)).transpose()?;

@@ -201,6 +201,8 @@ impl Server {
                 break;
             }
             open_count -= connection.awaited_count.get();
+            // Its unread input may have a bid.
+            self.backend.origins.bid_waits.record_refusal();
             connection.send_closing(format!(
                 "the limit of {max_count} pending submissions is reached, and this address has the \
                  most; accepted transactions can still commit"
