@@ -38,7 +38,7 @@ pub const STREAM_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 #[serde(try_from = "String", into = "String")]
 pub struct StatementCursor {
     pub time_ms: Timestamp,
-    /// The transactions, and then events, of all accounts to skip in the block with exactly this time.
+    /// The indexes of all accounts' transactions, and then events, to skip in the block with exactly this time.
     pub skipped_count: u32,
 }
 
@@ -228,8 +228,11 @@ pub fn iter_block_items(
     let time_ms = block.record.header.time_ms;
     let transactions = (block.iter_positioned_transactions().zip(&block.body.entries))
         .map(|(transaction, entry)| BlockItem::Transaction(transaction, entry.result));
-    let items = transactions.chain(block.record.get_events().iter().map(BlockItem::Event));
-    (0..).map(move |skipped_count| StatementCursor { time_ms, skipped_count }).zip(items)
+    let transaction_count = block.record.header.transaction_count;
+    let events = (block.record.events.iter().flat_map(|events| events.iter_indexed_events()))
+        .map(move |(index, event)| (transaction_count + index, BlockItem::Event(event)));
+    let items = (0..).zip(transactions).chain(events);
+    items.map(move |(skipped_count, item)| (StatementCursor { time_ms, skipped_count }, item))
 }
 
 /// Fills a page from blocks in ascending order.
@@ -295,8 +298,9 @@ impl PageBuilder {
                 )
             }
             BlockItem::Event(_) => {
-                let events = record.events.as_ref().expect("the block has this event");
-                let proof = events.prove_event(index - block.body.entries.len() as u32);
+                let index = index - record.header.transaction_count;
+                let proof = (record.events.as_ref().and_then(|events| events.prove_event(index)))
+                    .expect("the block has this event");
                 self.size_bytes += get_encoded_size(&proof);
                 StatementEntry::Event(
                     EventCertificate::new(Arc::default(), certified, proof).into(),

@@ -48,7 +48,7 @@ export async function describeBlock(height) {
     }),
     createElement("h3", {}, "Ledger events"),
     ...(events.length || !hasHiddenEvents ? createList(events, describeEvent) : []),
-    ...(hasHiddenEvents ? [createNote("The block has private events, each of which needs a key of its account or an auditor.")] : []),
+    ...(hasHiddenEvents ? [createNote("The block can have private events, each of which needs a key of its account or an auditor.")] : []),
     createElement("h3", {}, "Transactions"),
     ...(isUnlisted
       ? [createNote(`The list is unavailable: ${error.message}.`)]

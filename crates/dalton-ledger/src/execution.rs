@@ -8,9 +8,9 @@ mod accounts;
 use std::sync::Arc;
 
 use dalton_types::{
-    BlockEvents, BlockInput, ChainContext, Digest, Evidence, Operation, PublicKey, RulesVersion,
-    ShareAllocation, Timestamp, Transaction, TransactionResult, ValidatorIndex, encode,
-    iter_transactions,
+    BlockEvents, BlockInput, ChainContext, Digest, EventBlinding, Evidence, Operation, PublicKey,
+    RulesVersion, ShareAllocation, Timestamp, Transaction, TransactionResult, ValidatorIndex,
+    encode, iter_transactions,
 };
 
 use crate::accounts::{Handle, WorkingAccount, WorkingSet};
@@ -228,8 +228,13 @@ pub(crate) fn execute_block(
         salt_seed = Some(Digest::hash_value(&("salt seed", salt_secret, input.height)));
         changes.extend(encode(&salt_seed));
     }
+    let blinding = salt_seed.map(if input.rules_version >= RulesVersion::V5 {
+        EventBlinding::SaltsAndGaps
+    } else {
+        EventBlinding::Salts
+    });
     let (state_changes_hash, events) =
-        BlockEvents::commit_events(Digest::hash_bulk(&changes), events, salt_seed);
+        BlockEvents::commit_events(Digest::hash_bulk(&changes), events, blinding);
     let (auctions, bids) = auctions.into_parts();
     let penalties = Arc::new(penalties);
     let mut unusable_keys = parent.unusable_keys.clone();

@@ -6,6 +6,7 @@
 //!
 //! Amounts, rates and bidders are easy to guess, and a Merkle path shows the hashes of other events.
 //! So from rules version 4 on each leaf has a salt, which is the first element of its own path.
+//! A default adds an event, so from version 5 on a [`SparseTree`] hides the number of events too.
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{compute_root_from_leaf, hash_salted_leaf};
+use crate::sparse_tree::SparseTree;
 use crate::{
     BlockHeader, CERTIFICATE_VERSION, CertificateError, CertifiedHeader, ChainContext,
     ConfigurationProof, Digest, LedgerEvent, MerkleTree, compute_merkle_root,
@@ -23,6 +25,15 @@ const EVENTS_MARKER: [u8; 6] = *b"events";
 const SELECTION_MARKER: u32 = u32::MAX;
 /// Precedes the seed in the encoding of a salted list.
 const SEED_MARKER: u32 = u32::MAX - 1;
+/// Precedes the seed in the encoding of a list with a sparse tree.
+const SPARSE_MARKER: u32 = u32::MAX - 2;
+
+/// What hides a block's events from a reader that has the proofs of others. Each holds a secret seed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EventBlinding {
+    Salts(Digest),
+    SaltsAndGaps(Digest),
+}
 
 fn has_marker(hash: &Digest) -> bool {
     hash.0.starts_with(&EVENTS_MARKER)
@@ -43,6 +54,7 @@ impl BlockHeader {
 pub struct EventCommitment {
     /// What `state_changes_hash` would be without events.
     pub changes_hash: Digest,
+    /// The number of indexes in the tree. From rules version 5 on, most of them have no event.
     pub event_count: u32,
     /// The Merkle root of the list of [`LedgerEvent`].
     pub events_root: Digest,
@@ -70,6 +82,10 @@ enum Paths {
         tree: MerkleTree,
         salt_seed: Option<Digest>,
     },
+    Sparse {
+        tree: SparseTree,
+        salt_seed: Digest,
+    },
     /// The index and the Merkle path of each event.
     Selection(Vec<(u32, Vec<Digest>)>),
 }
@@ -79,19 +95,19 @@ impl BlockEvents {
     pub fn commit_events(
         changes_hash: Digest,
         events: Vec<LedgerEvent>,
-        salt_seed: Option<Digest>,
+        blinding: Option<EventBlinding>,
     ) -> (Digest, Option<Arc<Self>>) {
         // A `changes_hash` that starts with the marker by chance commits to an empty list.
         if events.is_empty() && !has_marker(&changes_hash) {
             return (changes_hash, None);
         }
-        let events = Self::new(changes_hash, events, salt_seed);
+        let events = Self::new(changes_hash, events, blinding);
         (events.commitment.compute_state_changes_hash(), Some(Arc::new(events)))
     }
 
     /// Returns whether `events` are exactly those that `header` commits to.
     pub fn matches_header(events: Option<&Self>, header: &BlockHeader) -> bool {
-        events.is_none_or(|events| matches!(events.paths, Paths::Complete { .. }))
+        events.is_none_or(|events| !events.is_selection())
             && Self::belongs_to_header(events, header)
     }
 
@@ -109,25 +125,54 @@ impl BlockEvents {
         &self.events
     }
 
+    /// A selection from a sparse tree cannot show that it is complete.
     pub fn is_complete(&self) -> bool {
-        self.events.len() == self.commitment.event_count as usize
+        !self.is_selection() || self.events.len() == self.commitment.event_count as usize
+    }
+
+    fn is_selection(&self) -> bool {
+        matches!(self.paths, Paths::Selection(_))
+    }
+
+    /// Returns the events in order, each with the index that its proof states.
+    pub fn iter_indexed_events(&self) -> impl Iterator<Item = (u32, &LedgerEvent)> {
+        (0..).zip(&self.events).map(|(offset, event)| (self.get_index(offset), event))
+    }
+
+    fn get_index(&self, offset: u32) -> u32 {
+        match &self.paths {
+            Paths::Complete { .. } => offset,
+            Paths::Sparse { tree, .. } => tree.get_index(offset),
+            Paths::Selection(paths) => paths[offset as usize].0,
+        }
     }
 
     /// Returns the proofs of the events that `is_selected` accepts, in order.
     pub fn prove_events(&self, is_selected: impl Fn(&LedgerEvent) -> bool) -> Vec<EventProof> {
         let selected = (0..).zip(&self.events).filter(|(_, event)| is_selected(event));
-        selected.map(|(offset, _)| self.prove_event(offset)).collect()
+        selected.map(|(offset, _)| self.create_proof(offset)).collect()
+    }
+
+    /// Returns `None` if no event has `index`.
+    pub fn prove_event(&self, index: u32) -> Option<EventProof> {
+        let offset = match &self.paths {
+            Paths::Complete { .. } => Some(index as usize).filter(|&it| it < self.events.len()),
+            Paths::Sparse { tree, .. } => tree.find_offset(index),
+            Paths::Selection(paths) => paths.binary_search_by_key(&index, |path| path.0).ok(),
+        };
+        offset.map(|offset| self.create_proof(offset as u32))
     }
 
     /// `offset` must be an index of [`Self::get_events`].
-    pub fn prove_event(&self, offset: u32) -> EventProof {
-        let (index, path) = match &self.paths {
-            Paths::Complete { tree, salt_seed } => {
-                let salt = salt_seed.map(|seed| derive_salt(seed, offset));
-                (offset, salt.into_iter().chain(tree.get_path(offset)).collect())
-            }
-            Paths::Selection(paths) => paths[offset as usize].clone(),
+    fn create_proof(&self, offset: u32) -> EventProof {
+        let index = self.get_index(offset);
+        let (salt_seed, siblings) = match &self.paths {
+            Paths::Complete { tree, salt_seed } => (*salt_seed, tree.get_path(index)),
+            Paths::Sparse { tree, salt_seed } => (Some(*salt_seed), tree.get_path(index)),
+            Paths::Selection(paths) => (None, paths[offset as usize].1.clone()),
         };
+        let salt = salt_seed.map(|seed| derive_salt(seed, index));
+        let path = salt.into_iter().chain(siblings).collect();
         let event = self.events[offset as usize].clone();
         EventProof { commitment: self.commitment, index, event, path }
     }
@@ -151,7 +196,18 @@ impl BlockEvents {
         Self { commitment, events, paths: Paths::Selection(paths) }
     }
 
-    fn new(changes_hash: Digest, events: Vec<LedgerEvent>, salt_seed: Option<Digest>) -> Self {
+    fn new(
+        changes_hash: Digest,
+        events: Vec<LedgerEvent>,
+        blinding: Option<EventBlinding>,
+    ) -> Self {
+        let salt_seed = match blinding {
+            Some(EventBlinding::SaltsAndGaps(seed)) => {
+                return Self::create_sparse(changes_hash, events, seed);
+            }
+            Some(EventBlinding::Salts(seed)) => Some(seed),
+            None => None,
+        };
         let tree = match salt_seed {
             None => MerkleTree::new(&events),
             Some(seed) => {
@@ -164,6 +220,24 @@ impl BlockEvents {
         let commitment =
             EventCommitment { changes_hash, event_count, events_root: tree.get_root() };
         Self { commitment, events, paths: Paths::Complete { tree, salt_seed } }
+    }
+
+    /// A gap precedes each public event, and each run of one auction's private events. So the
+    /// distance between two events that a reader sees does not count another auction's events.
+    fn create_sparse(changes_hash: Digest, events: Vec<LedgerEvent>, salt_seed: Digest) -> Self {
+        let get_group = |event: &LedgerEvent| event.get_auction_id().filter(|_| event.is_private());
+        let mut previous_group = None;
+        let group_starts = Vec::from_iter(events.iter().map(get_group).map(|group| {
+            std::mem::replace(&mut previous_group, group) != group || group.is_none()
+        }));
+        let (event_count, indexes) = SparseTree::assign_indexes(salt_seed, &group_starts);
+        let hash_event =
+            |(index, event)| (index, hash_salted_leaf(event, &derive_salt(salt_seed, index)));
+        let leaves = indexes.into_iter().zip(&events).map(hash_event).collect();
+        let tree = SparseTree::new(salt_seed, event_count, leaves);
+        let commitment =
+            EventCommitment { changes_hash, event_count, events_root: tree.get_root() };
+        Self { commitment, events, paths: Paths::Sparse { tree, salt_seed } }
     }
 }
 
@@ -183,6 +257,10 @@ impl BorshSerialize for BlockEvents {
                 let list = (changes_hash, SEED_MARKER, seed, &self.events);
                 return BorshSerialize::serialize(&list, writer);
             }
+            Paths::Sparse { salt_seed, .. } => {
+                let list = (changes_hash, SPARSE_MARKER, salt_seed, &self.events);
+                return BorshSerialize::serialize(&list, writer);
+            }
         };
         let selected = Vec::from_iter(self.events.iter().zip(paths));
         let selection = (changes_hash, SELECTION_MARKER, event_count, events_root, selected);
@@ -195,7 +273,10 @@ impl BorshDeserialize for BlockEvents {
         let (changes_hash, length): (_, u32) = BorshDeserialize::deserialize_reader(reader)?;
         if length == SEED_MARKER {
             let (seed, events) = BorshDeserialize::deserialize_reader(reader)?;
-            return Ok(Self::new(changes_hash, events, Some(seed)));
+            return Ok(Self::new(changes_hash, events, Some(EventBlinding::Salts(seed))));
+        } else if length == SPARSE_MARKER {
+            let (seed, events) = BorshDeserialize::deserialize_reader(reader)?;
+            return Ok(Self::create_sparse(changes_hash, events, seed));
         } else if length != SELECTION_MARKER {
             let events = (0..length).map(|_| LedgerEvent::deserialize_reader(reader));
             return Ok(Self::new(changes_hash, events.collect::<Result<_, _>>()?, None));

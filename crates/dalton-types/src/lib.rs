@@ -49,6 +49,7 @@ mod sealing;
 mod share_allocation;
 mod shared_tag;
 mod skip;
+mod sparse_tree;
 mod state;
 mod status;
 #[cfg(feature = "testing")]

@@ -106,6 +106,6 @@ fn hash_leaf<T: BorshSerialize>(entry: &T) -> Digest {
     Digest::hash_value(&(LEAF_PREFIX, entry))
 }
 
-fn hash_node(left: &Digest, right: &Digest) -> Digest {
+pub(crate) fn hash_node(left: &Digest, right: &Digest) -> Digest {
     Digest::hash_value(&(NODE_PREFIX, left, right))
 }

@@ -15,15 +15,16 @@ from .borsh import FormatError, Reader, encode_integer, require_condition
 from .certificates import (
     CertifiedHeader,
     InclusionProof,
-    compute_tree_root,
     read_certified_header,
     read_inclusion_proof,
     verify_inclusion,
 )
+from .event_trees import compute_full_tree, compute_sparse_tree
 from .signatures import hash_sha256
 from .transactions import EXPIRY_OFFSET, compute_id
 
 SEED_MARKER = b"\xfe\xff\xff\xff"
+SPARSE_MARKER = b"\xfd\xff\xff\xff"
 EVENTS_PREFIX = b"events"
 
 
@@ -119,15 +120,13 @@ def read_block_content(reader: Reader) -> BlockContent:
     read_block_votes(reader)
     commitment, events = None, []
     if reader.read_bool():
-        changes_hash, seed = reader.read_array(32), b""
-        if reader.data.startswith(SEED_MARKER, reader.offset):
-            seed = reader.read_array(4 + 32)[4:]
+        changes_hash, marker, seed = reader.read_array(32), b"", b""
+        if reader.data.startswith((SEED_MARKER, SPARSE_MARKER), reader.offset):
+            marker, seed = reader.read_array(4), reader.read_array(32)
         items = reader.read_list(read_event)
-        leaves = [hash_sha256(b"\0" + encoding) for encoding, _ in items]
-        for index, leaf in enumerate(leaves if seed else []):
-            leaves[index] = hash_sha256(b"\1" + leaf + hash_sha256(seed + encode_integer(index, 4)))
-        root = compute_tree_root(leaves)
-        digest = hash_sha256(changes_hash + encode_integer(len(items), 4) + root)
+        compute_tree = compute_sparse_tree if marker == SPARSE_MARKER else compute_full_tree
+        index_count, root = compute_tree([encoding for encoding, _ in items], seed)
+        digest = hash_sha256(changes_hash + encode_integer(index_count, 4) + root)
         commitment = EVENTS_PREFIX + digest[len(EVENTS_PREFIX) :]
         events = [event for _, event in items if event]
     transactions = reader.read_list(read_proven_transaction)

@@ -8,6 +8,7 @@ mod mixed_operations;
 mod moved_cutoffs;
 mod ordering;
 mod postponement;
+mod privacy;
 mod reference_model;
 mod refinancing;
 mod version_1_order;
