@@ -146,7 +146,7 @@ def test_exchange_day(cluster: Cluster, client: Client, hsm_key: PrivateKey, is_
     loans = {loan.id.auction_id: loan.principal_cents for loan in client.list_loans(bank)}
     assert loans == {first_id: 0, second_id: cents}
 
-    supply = fetch_json(endpoint, "/v1/money/supply")["statement"]["state"]["answer"]
+    supply = fetch_json(endpoint, "/v1/money/supply", token)["statement"]["state"]["answer"]
     assert supply["money_supply"]["redeemed_cents"] == "300"
     assert client.get_money_supply().issued_cents == cents
     profile = fetch_json(endpoint, f"/v1/accounts/{bank.hex()}/profile", token)["statement"][

@@ -34,6 +34,8 @@ pub enum Requirement {
         auction_id: AuctionId,
         bidder: Option<PublicKey>,
     },
+    /// An account with the role `issuer`.
+    Issuer,
     /// Whole blocks and snapshots: an auditor at an archive, but only a node at a validator.
     Follower,
     Node,
@@ -105,8 +107,9 @@ impl Query {
                 StateQuery::SealedAuction(_)
                 | StateQuery::SealedAuctions { .. }
                 | StateQuery::HeldCutoffs
-                | StateQuery::MoneySupply
                 | StateQuery::Upgrade => Requirement::Public,
+                // The difference between two heights is the amount of an issue or a redemption.
+                StateQuery::MoneySupply => Requirement::Issuer,
                 StateQuery::Loan(_) => Requirement::AnyAccount,
                 StateQuery::Loans { account, .. }
                 | StateQuery::AccountProfile(account)
@@ -130,6 +133,8 @@ pub struct View {
     pub clearance: Clearance,
     /// Of the auctions that the request or reply concerns, those whose auctioneer is the reader.
     pub own_auctions: BTreeSet<AuctionId>,
+    /// Set only for [`Requirement::Issuer`].
+    pub is_issuer: bool,
 }
 
 impl View {
@@ -146,6 +151,7 @@ impl View {
             Requirement::Book { auction_id, bidder } => {
                 sees_everything || self.is_among([bidder]) || self.owns_book(Some(auction_id))
             }
+            Requirement::Issuer => sees_everything || self.is_issuer,
             Requirement::Follower if !is_validator => sees_everything,
             Requirement::Follower | Requirement::Node => self.clearance == Clearance::Node,
         })

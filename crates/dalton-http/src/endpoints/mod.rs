@@ -50,7 +50,7 @@ pub fn create_routes() -> Routes {
             "Its balance at a past time, from an archive";
         add_stream<statements::EntryAnswer> "/v1/accounts/{public_key}/stream" statements::stream_account
             "Each of its transactions and events as it commits";
-        add_get "/v1/money/supply" state::get_money_supply "A signed statement of the money supply";
+        add_get "/v1/money/supply" state::get_money_supply "A signed statement of the money supply, for an issuer or auditor";
         add_get "/v1/market/held-cutoffs" state::list_cutoff_holds "The cutoffs that a halt moves, signed";
         add_get "/v1/upgrade" state::get_upgrade_state "The staged and scheduled releases, signed";
         add_get "/v1/loans/{loan_id}" state::get_loan "A signed statement of a loan";

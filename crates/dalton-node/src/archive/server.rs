@@ -22,7 +22,7 @@ use dalton_client_protocol::{
 };
 use dalton_http::GatewayConfig;
 use dalton_types::{
-    AuctionId, BlockContent, CommittedBlock, Genesis, Height, PublicKey, Refusal,
+    AuctionId, BlockContent, CommittedBlock, Genesis, Height, PublicKey, Refusal, Roles,
     SNAPSHOT_CHUNK_BYTES, Signer, Stake, Timestamp, ValidatorStatus, View, get_encoded_size,
 };
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
@@ -180,14 +180,14 @@ impl Service for ArchiveServer {
         Ok(auctioneer)
     }
 
-    async fn has_auctioneer_role(
+    async fn find_roles(
         &self,
         connection: &Connection,
         account: PublicKey,
-    ) -> Result<bool, QueryError> {
+    ) -> Result<Roles, QueryError> {
         let lookup = self.context.client.get_account(account);
         let account = query_validators(&connection.origin, lookup).await?.value;
-        Ok(account.is_some_and(|account| account.roles.auctioneer))
+        Ok(account.map_or(Roles::NONE, |account| account.roles))
     }
 
     async fn wait_for_new_block(

@@ -169,7 +169,7 @@ async fn check_access(
     let is_validator = service.get_hello().validator != ARCHIVE_INDEX;
     let is_public = service.get_access_config().read_access == ReadAccess::Public;
     let clearance = if is_public { Clearance::Auditor } else { Clearance::Anonymous };
-    let mut view = View { clearance, own_auctions: BTreeSet::new() };
+    let mut view = View { clearance, own_auctions: BTreeSet::new(), is_issuer: false };
     if requirement == Requirement::Public
         || (is_public && view.check_requirement(requirement, is_validator).is_ok())
     {
@@ -190,6 +190,9 @@ async fn check_access(
         && Box::pin(service.find_auctioneer(connection, auction_id)).await? == account
     {
         view.own_auctions.insert(auction_id);
+    }
+    if let (Requirement::Issuer, Clearance::Account(account)) = (requirement, view.clearance) {
+        view.is_issuer = Box::pin(service.find_roles(connection, account)).await?.issuer;
     }
     view.check_requirement(requirement, is_validator)?;
     Ok(view)
@@ -215,7 +218,7 @@ async fn add_own_auctions(
             result => view.own_auctions.extend((result? == account).then_some(auction_id)),
         }
     }
-    if has_unknown_book && service.has_auctioneer_role(connection, account).await? {
+    if has_unknown_book && service.find_roles(connection, account).await?.auctioneer {
         return Err(QueryError::NotRetained);
     }
     Ok(())

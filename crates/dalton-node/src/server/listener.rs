@@ -11,7 +11,7 @@ use dalton_client_protocol::{
     Reader, Reply, Request, RequestId, Requirement, TokenError, append_frame,
 };
 use dalton_http::{CountedReply, GatewayRequest, GatewayRequests};
-use dalton_types::{AuctionId, Height, PublicKey};
+use dalton_types::{AuctionId, Height, PublicKey, Roles};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -65,11 +65,11 @@ pub trait Service: Sized + 'static {
         auction_id: AuctionId,
     ) -> Result<PublicKey, QueryError>;
 
-    async fn has_auctioneer_role(
+    async fn find_roles(
         &self,
         connection: &Connection,
         account: PublicKey,
-    ) -> Result<bool, QueryError>;
+    ) -> Result<Roles, QueryError>;
 
     /// Waits until [`Self::find_clearance`] reflects `min_height` and every block that was certified
     /// before this call.
@@ -373,15 +373,15 @@ impl Service for Server {
         Ok(auction.await?.ok_or(QueryError::NotRetained)?.auctioneer)
     }
 
-    async fn has_auctioneer_role(
+    async fn find_roles(
         &self,
         connection: &Connection,
         account: PublicKey,
-    ) -> Result<bool, QueryError> {
+    ) -> Result<Roles, QueryError> {
         let account = self.inspect_ledger(connection, move |ledger, _| {
             ledger.get_account_at(&account, ledger.get_height()).ok().flatten()
         });
-        Ok(account.await?.is_some_and(|account| account.roles.auctioneer))
+        Ok(account.await?.map_or(Roles::NONE, |account| account.roles))
     }
 
     async fn wait_for_new_block(

@@ -2,7 +2,7 @@ use anyhow::{Context, Result};
 use dalton_types::{Operation, PublicKey};
 use serde_json::json;
 
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, ReaderArguments};
 use crate::format::format_amount;
 use crate::input::amount::parse_amount;
 use crate::input::parse_usable_key;
@@ -22,8 +22,13 @@ pub enum Command {
     },
     /// Destroy money in the issuer's own balance, for a payment out of the settlement bank
     Redeem(PaymentArguments),
-    /// Show the total of all money, and what was issued and redeemed
-    Supply(ConnectionArguments),
+    /// Show the total of all money, and what was issued and redeemed, to an issuer or auditor
+    Supply {
+        #[command(flatten)]
+        reader: ReaderArguments,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
 }
 
 #[derive(clap::Args)]
@@ -48,14 +53,16 @@ impl Command {
             Self::Redeem(PaymentArguments { amount, reference, submission }) => {
                 (Operation::RedeemMoney { amount_cents: amount, reference }, submission)
             }
-            Self::Supply(connection) => return show_supply(&connection).await,
+            Self::Supply { reader, connection } => return show_supply(&reader, &connection).await,
         };
         submission.submit_operation(output, |_| operation).await
     }
 }
 
-async fn show_supply(connection: &ConnectionArguments) -> Result<Report> {
-    let state = connection.create_current_client().await?.get_money_supply().await?;
+async fn show_supply(reader: &ReaderArguments, connection: &ConnectionArguments) -> Result<Report> {
+    let client = connection.create_current_client().await?;
+    reader.authenticate_client(&client, None)?;
+    let state = client.get_money_supply().await?;
     let supply = state.value.context("the validators' answer has no supply")?;
     let mut report = Report::new("", json!({}));
     for (label, name, cents) in [

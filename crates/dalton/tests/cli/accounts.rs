@@ -56,7 +56,7 @@ fn two_owners_onboard_a_bank_that_bids_from_a_module_and_is_recovered() {
     workspace.assert_error(1, "transaction submit issue.ann again.ben", "different proposals");
     workspace.write_file("changed", workspace.read_file("issue.ann").replace("500000", "900000"));
     workspace.assert_error(1, "transaction approve changed", "not its signature");
-    assert_eq!(workspace.run_json(0, "money supply")["issued_cents"], 500_000);
+    assert_eq!(workspace.run_json(0, "money supply --key operator.key")["issued_cents"], 500_000);
 
     create_token(&workspace);
     let address =

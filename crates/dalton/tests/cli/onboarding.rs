@@ -32,7 +32,8 @@ fn a_killed_onboarding_is_completed_by_repeating_it() {
     workspace
         .write_file("a.csv", format!("public_key,amount,reference\n{}", String::from_iter(rows)));
     let command = "account onboard a.csv --key exchange.key";
-    let get_issued_cents = || workspace.run_json(0, "money supply")["issued_cents"].clone();
+    let get_issued_cents =
+        || workspace.run_json(0, "money supply --key exchange.key")["issued_cents"].clone();
     let process = workspace.spawn_command(command);
     wait_until("the first rows are issued", || get_issued_cents() != 0);
     process.send_signal(Signal::KILL);

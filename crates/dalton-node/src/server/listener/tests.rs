@@ -46,7 +46,7 @@ impl Service for QueryRecorder {
         Err(QueryError::Unavailable)
     }
 
-    async fn has_auctioneer_role(&self, _: &Connection, _: PublicKey) -> Result<bool, QueryError> {
+    async fn find_roles(&self, _: &Connection, _: PublicKey) -> Result<Roles, QueryError> {
         Err(QueryError::Unavailable)
     }
 

@@ -1,7 +1,7 @@
-"""Open bugs of private reads. Only `pytest.fail` is an expected failure."""
+"""What a reader can infer about other accounts from totals and counts."""
 
 from collections.abc import Iterable, Iterator
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
@@ -24,7 +24,6 @@ from .readers import (
     settle_auction,
     wait_for_validators,
 )
-from .test_known_issues import expect_failure
 from .test_private_reads import count_events
 
 
@@ -34,8 +33,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         yield started_cluster
 
 
-@expect_failure(reason="a selection of events states the exact event_count")
-def test_known_issue_event_count_reveals_a_default(cluster: Cluster, client: Client) -> None:
+def test_event_count_does_not_reveal_a_default(cluster: Cluster, client: Client) -> None:
     def fetch_anonymous_count(borrower: PrivateKey, is_default: bool) -> int | None:
         """Returns the `event_count` of the block in which the borrower's only loan matures."""
         bid = Bid(amount_cents=50_000_000, rate_ppm=1_000_000)
@@ -74,17 +72,17 @@ def test_known_issue_event_count_reveals_a_default(cluster: Cluster, client: Cli
     # This borrower has only the principal, and cannot pay the interest.
     borrower = register_account(cluster, client, auctioneer=True)
     default_count = fetch_anonymous_count(borrower, is_default=True)
-    if default_count != repaid_count:
-        pytest.fail(f"event_count is {repaid_count} if repaid, and {default_count} after a default")
+    assert default_count == repaid_count
 
 
-@expect_failure(reason="the money supply is public and exact")
-def test_known_issue_money_supply_reveals_an_issue(cluster: Cluster, client: Client) -> None:
-    amount_cents = 123_456
-    with connect_reader(cluster, None, Request.forward) as reader, suppress(AccessError):
-        issued_cents = reader.get_money_supply().issued_cents
-        issue = IssueMoney(cluster.bob.account, amount_cents, "FW 1")
-        height = client.execute_operation(cluster.operator, issue).height
-        wait_for_validators(cluster, height)
-        if reader.get_money_supply().issued_cents - issued_cents == amount_cents:
-            pytest.fail(f"a reader without a key learns the amount issued at height {height}")
+def test_only_an_issuer_or_auditor_reads_the_money_supply(cluster: Cluster, client: Client) -> None:
+    auditor = register_account(cluster, client, auditor=True)
+    issued_cents = client.get_money_supply().issued_cents
+    issue = IssueMoney(cluster.bob.account, 123_456, "FW 1")
+    wait_for_validators(cluster, client.execute_operation(cluster.operator, issue).height)
+    for key in None, cluster.alice, cluster.bob:
+        with connect_reader(cluster, key, Request.forward) as reader, pytest.raises(AccessError):
+            reader.get_money_supply()
+    for key in cluster.operator, auditor:
+        with connect_reader(cluster, key, Request.forward) as reader:
+            assert reader.get_money_supply().issued_cents == issued_cents + 123_456
