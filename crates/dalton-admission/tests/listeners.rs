@@ -12,6 +12,8 @@ use tokio::io::AsyncReadExt;
 
 fn open_connection(address: SocketAddr, source: IpAddr) -> TcpStream {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None).unwrap();
+    // A reset leaves no port in `TIME_WAIT`.
+    socket.set_linger(Some(Duration::ZERO)).unwrap();
     socket.bind(&SocketAddr::new(source, 0).into()).unwrap();
     socket.connect(&address.into()).unwrap();
     socket.into()
