@@ -8,4 +8,6 @@
 - **Cost.** The bid still does not count. A drop also makes the close `partial` if the same change would have revoked the bid.
 
 **The promise check** lacked this rule, and failed `auction_lifecycle` and `signed_state` in a run with dropped bids. No client sees a dropped bid, so the model cannot predict its owner.
-It now accepts a further unconfirmed validator only if an account whose keys change at random sent that validator a bid for that auction. That is less strict than before for those validators, and as strict for all others.
+A first model accepted every validator to which an account with random key changes had sent a bid for the auction, which was nearly every validator.
+It now accepts one only from a block in which the auction is open and a bid that the validator did not refuse as unauthorized is sent, unexpired and without a position, and has lost an authority that it had.
+`test_bid_is_droppable_only_after_it_loses_its_authority` covers those conditions.

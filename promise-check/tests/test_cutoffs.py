@@ -6,6 +6,7 @@ from tampering import assert_detected, find_event, replace_block, replace_event
 
 from promise_check.checks import availability, cutoffs
 from promise_check.checks.auction_model import GUARD_MS, Book, add_dropped_bid_owners
+from promise_check.checks.ledger_model import LedgerModel
 from promise_check.evidence import Evidence, Submission
 from promise_check.faults import Fault
 from promise_check.formats.auctions import CloseStatus
@@ -145,3 +146,17 @@ def test_only_the_owner_of_a_droppable_bid_is_unconfirmed_besides_the_certificat
     )
     assert add_dropped_bid_owners(summary, actual, {1, 2}) == actual
     assert add_dropped_bid_owners(summary, actual, {2}) == summary
+
+
+def test_bid_is_droppable_only_after_it_loses_its_authority(recording: Evidence) -> None:
+    model, sender = LedgerModel(recording), b"bidder"
+    bid = Transaction(b"unpositioned", sender, Bid(b"auction", 0, 0, b""), frozenset([sender]))
+    position = recording.positions[-1]
+    header = position.header
+    assert not model.may_drop_bid(bid, header)
+    model.accounts.get_profile(sender).is_frozen = True
+    model.accounts.record_profile(sender, header.time_ms)
+    assert model.may_drop_bid(bid, header)
+    assert not model.may_drop_bid(bid, replace(header, time_ms=header.time_ms - 1))
+    assert not model.may_drop_bid(replace(bid, signers=frozenset([b"never added"])), header)
+    assert not model.may_drop_bid(replace(bid, id=position.entry.id), header)

@@ -27,6 +27,7 @@ mod snapshot;
 mod state;
 mod unusable_keys;
 mod upgrade;
+mod work_limits;
 
 pub use accounts::{AccountTableError, MAX_ACCOUNT_COUNT};
 pub use auctions::{
@@ -50,3 +51,5 @@ pub use sealing::{MAX_SEALING_KEYS, ROUND_RESTART_AGE_MS};
 pub use snapshot::{Snapshot, SnapshotError};
 pub use state::Overlay;
 pub use upgrade::{STAGED_REPORT_LIFETIME_MS, SWITCH_CUTOFF_DISTANCE_MS, SWITCH_DELAY_MS};
+#[cfg(feature = "testing")]
+pub use work_limits::WorkLimits;

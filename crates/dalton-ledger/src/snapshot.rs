@@ -27,6 +27,7 @@ use crate::sections::{
     Version6Sections,
 };
 use crate::state::{State, StateImage};
+use crate::work_limits::WorkLimits;
 
 const MAGIC: [u8; 8] = *b"DALTSNAP";
 const VERSION_WITHOUT_SECTIONS: u8 = 1;
@@ -230,6 +231,9 @@ impl SnapshotSchedule {
     /// distance from the scheduled ones, so that it never delays or replaces their writes.
     fn is_local_snapshot_due(&self, state: &State) -> bool {
         let offset_blocks = state.head.height.0 % self.interval_blocks;
+        if WorkLimits::for_height(state.head.height).always_takes_snapshot {
+            return true;
+        }
         offset_blocks.is_multiple_of(SNAPSHOT_DISTANCE_BLOCKS)
             && offset_blocks + SNAPSHOT_DISTANCE_BLOCKS <= self.interval_blocks
             && self.transaction_count

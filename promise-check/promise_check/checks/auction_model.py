@@ -51,6 +51,7 @@ MAX_NOTICE_MS = 31 * 86_400_000
 MIN_OPENING_BLOCKS = 320
 MAX_BACKLOG_BLOCKS = 576
 AUCTIONS_PER_CORRECTION_STEP = 64
+MOVED_CUTOFFS_PER_STEP = 64
 # An extended cutoff moves past its neighbours, 50 ms at a time.
 MAX_CUTOFF_SHIFT_MS = 500
 MAX_HALT_EXTENSION_MS = 60_000
@@ -178,6 +179,8 @@ class Auction:
     held_terms: Terms | None = None
     # Set from a resumption until the cutoff moves.
     final_cutoff_ms: int = 0
+    # What rounds have collected from each account between the original and the current cutoff.
+    collected_cents: Counter[bytes] = field(default_factory=Counter)
 
     def compute_moved_terms(self, cutoff_ms: int, fixed_terms: Terms | None) -> Terms:
         terms = fixed_terms or self.terms
@@ -264,8 +267,8 @@ class AuctionModel:
         # The payments by which the block's awards have replaced loans.
         self.replacements: list[LoanPayment] = []
         self.timed_out_ids: list[bytes] = []
-        # By auction, the validators that were sent a bid whose signers could lose their authority.
-        self.possible_drop_owners: dict[bytes, set[int]] = defaultdict(set)
+        # By auction and validator, the first block that can have dropped a bid in its batch.
+        self.first_drop_heights: dict[bytes, dict[int, int]] = defaultdict(dict)
         self.lifecycle, self.awards = Verdict(), Verdict()
         self.lifecycle_counts: Counter[str] = Counter()
         self.status_counts: Counter[str] = Counter()
@@ -305,7 +308,8 @@ class AuctionModel:
     def is_in_arrears(self, account: bytes, auction: Auction) -> bool:
         if period := self.collection.grace.periods.get(account):
             is_lender = not auction.terms.is_auctioneer_lending and account != auction.auctioneer
-            is_excluded = is_lender and period.end.is_postponement
+            was_short = period.deadline_ms - MAX_GRACE_MS < (auction.original_cutoff_ms or math.inf)
+            is_excluded = is_lender and period.end.is_postponement and was_short
             return is_excluded and bool(self.loans.list_arrears(account))
         return self.loans.owes_arrears(account, auction.terms.cutoff_ms)
 
@@ -361,24 +365,77 @@ class AuctionModel:
             if loan_id.auction_id == auction.terms.refinances and debt.loan.lender == lender
         ]
 
-    def get_clearing_limits(self, auction: Auction, bidder: bytes) -> tuple[int | None, int | None]:
+    def get_clearing_limits(
+        self, auction: Auction, bidder: bytes, added_cents: int = 0
+    ) -> tuple[int | None, int | None]:
         funds_cents, credit_cents = self.get_limits(auction, bidder)
         if funds_cents is not None and not auction.provisional_arrears.get(bidder):
             debts = self.list_refinanced_debts(auction, bidder)
-            funds_cents += sum(debt.get_replaceable_cents() for debt in debts)
+            funds_cents += added_cents + sum(debt.get_replaceable_cents() for debt in debts)
         return funds_cents, credit_cents
+
+    def record_collection(self, account: bytes, cents: int, time_ms: int) -> int:
+        """Return the number of steps."""
+        moved = [item for item in self.open_auctions + self.queue if item.original_cutoff_ms]
+        for auction in moved:
+            if (auction.original_cutoff_ms or 0) <= time_ms < auction.terms.cutoff_ms:
+                auction.collected_cents[account] += cents
+        return len(moved) // MOVED_CUTOFFS_PER_STEP if cents else 0
+
+    def list_overdue_debts(self, auction: Auction, lender: bytes) -> list[Debt]:
+        return [
+            debt
+            for debt in self.list_refinanced_debts(auction, lender)
+            if debt.is_in_arrears and debt.loan.status == LoanStatus.ACTIVE and debt.get_due_cents()
+        ]
+
+    def clear_with_set_offs(
+        self, auction: Auction
+    ) -> tuple[AuctionResult, list[Settlement], Counter[bytes]]:
+        """Also return the part of each lender's award that is set off."""
+        result, settlements = self.open_bids(auction, Counter())
+        added_cents = Counter(
+            {
+                lender: cents
+                for lender, cents in auction.collected_cents.items()
+                if not auction.provisional_arrears.get(lender, True)
+                and self.list_overdue_debts(auction, lender)
+            }
+        )
+        if added_cents and result.total_awarded_cents < auction.terms.offering_cents:
+            raised_result, raised = self.open_bids(auction, added_cents)
+            set_off_cents: Counter[bytes] = Counter()
+            for item in raised:
+                awarded_cents = sum(bid.award.amount_cents for bid in item.bids if bid.award)
+                funds_cents = self.get_clearing_limits(auction, item.bidder)[0] or 0
+                set_off_cents[item.bidder] = max(0, awarded_cents - funds_cents)
+            raised_cents = raised_result.total_awarded_cents - set_off_cents.total()
+            if raised_cents > result.total_awarded_cents:
+                self.loans.counts["clearings with set-offs"] += 1
+                return raised_result, raised, set_off_cents
+        return result, settlements, Counter()
+
+    def pay_from_award(
+        self, auction: Auction, debt: Debt, cents: int, may_be_final: bool = True
+    ) -> None:
+        self.replacements.append(self.loans.pay_loan(debt, cents, may_be_final))
+        had_period = auction.auctioneer in self.collection.grace.periods
+        self.collection.end_paid_period(auction.auctioneer)
+        if had_period and not self.loans.list_arrears(auction.auctioneer):
+            self.correct_credit(debt, 0, auction.terms.cutoff_ms)
+
+    def set_off_debts(self, auction: Auction, debts: list[Debt], cents: int) -> None:
+        for debt in debts:
+            if paid_cents := min(cents, debt.get_due_cents()):
+                self.pay_from_award(auction, debt, paid_cents)
+                cents -= paid_cents
 
     def replace_loans(self, auction: Auction, lender: bytes, cash_cents: int) -> int:
         """Return what is left of an award of `cash_cents`."""
         for debt in self.list_refinanced_debts(auction, lender):
             if cents := min(cash_cents, debt.get_replaceable_cents()):
                 self.loans.counts["replacements"] += 1
-                may_be_final = cents == debt.loan.principal_cents
-                self.replacements.append(self.loans.pay_loan(debt, cents, may_be_final))
-                had_period = auction.auctioneer in self.collection.grace.periods
-                self.collection.end_paid_period(auction.auctioneer)
-                if had_period and not self.loans.list_arrears(auction.auctioneer):
-                    self.correct_credit(debt, 0, auction.terms.cutoff_ms)
+                self.pay_from_award(auction, debt, cents, cents == debt.loan.principal_cents)
                 cash_cents -= cents
         return cash_cents
 
@@ -720,7 +777,7 @@ class AuctionModel:
         """Compare the terms, the summary of the book and the reason for voiding."""
         summary = auction.book.get_summary()
         if actual:
-            owners = self.possible_drop_owners[auction.id]
+            owners = self.first_drop_heights[auction.id].keys()
             summary = add_dropped_bid_owners(summary, actual.summary, owners)
         expected = (auction.terms, summary, reason)
         found = actual and (actual.terms, actual.summary, actual.void_reason)
@@ -800,7 +857,9 @@ class AuctionModel:
         for refund in refunds:
             self.collection.credit_account(*refund)
 
-    def open_bids(self, auction: Auction) -> tuple[AuctionResult, list[Settlement]]:
+    def open_bids(
+        self, auction: Auction, added_cents: Counter[bytes]
+    ) -> tuple[AuctionResult, list[Settlement]]:
         """Return the result and the settlements that the recorder's own plaintexts give."""
         outcomes: dict[int, tuple[bytes, BidOutcome]] = {}
         valid: dict[int, tuple[bytes, BidContent]] = {}
@@ -808,9 +867,8 @@ class AuctionModel:
             if bid.payload is not None:
                 content = self.plaintexts.get(bid.payload)
                 earlier = [item for owner, item in valid.values() if owner == bidder]
-                status = get_status(
-                    auction.terms, content, earlier, *self.get_clearing_limits(auction, bidder)
-                )
+                limits = self.get_clearing_limits(auction, bidder, added_cents[bidder])
+                status = get_status(auction.terms, content, earlier, *limits)
                 if bidder in auction.unopened_bidders:
                     is_lending = auction.terms.is_auctioneer_lending
                     content = None
@@ -819,7 +877,6 @@ class AuctionModel:
                         if is_lending
                         else BidStatus.INSUFFICIENT_FUNDS
                     )
-                self.status_counts[status.name.lower()] += 1
                 outcomes[position] = (
                     bidder,
                     BidOutcome(bid.bid_id, bid.version, content, status, None),
@@ -829,7 +886,9 @@ class AuctionModel:
         stop_out_ppm, proration, awards = clear_auction(auction.terms, valid)
         settlements, loan_count = [], 0
         for bidder in auction.limits:
-            funds_cents, credit_cents = self.get_clearing_limits(auction, bidder)
+            funds_cents, credit_cents = self.get_clearing_limits(
+                auction, bidder, added_cents[bidder]
+            )
             bids = tuple(
                 replace(outcome, award=awards.get(position))
                 for position, (owner, outcome) in outcomes.items()
@@ -851,7 +910,9 @@ class AuctionModel:
         )
         return result, settlements
 
-    def pay_awards(self, auction: Auction, settlement: Settlement, time_ms: int) -> None:
+    def pay_awards(
+        self, auction: Auction, settlement: Settlement, set_off_cents: int, time_ms: int
+    ) -> None:
         bidder, terms = settlement.bidder, auction.terms
         lender, borrower = (
             (auction.auctioneer, bidder)
@@ -860,7 +921,8 @@ class AuctionModel:
         )
         awards = [bid.award for bid in settlement.bids if bid.award]
         total_cents = sum(award.amount_cents for award in awards)
-        total_cents = self.replace_loans(auction, bidder, total_cents)
+        total_cents = self.replace_loans(auction, bidder, total_cents) - set_off_cents
+        set_off_debts = self.list_overdue_debts(auction, bidder)
         self.collection.credit_account(borrower, total_cents, terms.cutoff_ms)
         for index, award in enumerate(awards, start=settlement.first_loan_index):
             loan = Loan(
@@ -878,6 +940,8 @@ class AuctionModel:
                 time_ms,
             )
             self.loans.open_loan(loan, auction.get_credit_key(bidder))
+            set_off_debts.append(self.loans.debts[loan.id])
+        self.set_off_debts(auction, set_off_debts, set_off_cents)
         if terms.is_auctioneer_lending:
             auction.escrow_cents -= total_cents
         else:
@@ -907,7 +971,7 @@ class AuctionModel:
             is_next = auction is self.queue[0] and not auction.is_waiting
             self.lifecycle.add_case(is_next, f"{name} settles out of order")
             self.compare_auction(actual, auction, None)
-            auction.result, expected = self.open_bids(auction)
+            auction.result, expected, set_off_cents = self.clear_with_set_offs(auction)
             self.awards.add_case(
                 actual.result == auction.result,
                 f"{name} has {actual.result}, expected {auction.result}",
@@ -917,5 +981,10 @@ class AuctionModel:
                     found == settlement, f"{name} has {found}, expected {settlement}"
                 )
             for settlement in expected:
-                self.pay_awards(auction, settlement, header.time_ms)
+                self.status_counts.update(
+                    BidStatus(bid.status).name.lower() for bid in settlement.bids
+                )
+                self.pay_awards(
+                    auction, settlement, set_off_cents[settlement.bidder], header.time_ms
+                )
         self.finish_auction(auction)

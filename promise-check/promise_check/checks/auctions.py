@@ -124,7 +124,8 @@ def check_signed_state(evidence: Evidence) -> Verdict:
             value, expected = statement.value, states[statement.query]
             if isinstance(value, SealedAuction) and isinstance(expected, tuple):
                 terms, summary, result = expected
-                owners = model.sealed.possible_drop_owners[value.id]
+                heights = model.sealed.first_drop_heights[value.id].items()
+                owners = {owner for owner, height in heights if height <= statement.query.height}
                 expected = terms, add_dropped_bid_owners(summary, value.summary, owners), result
             actual = (
                 (value.terms, value.summary, value.result)

@@ -1,5 +1,6 @@
 """The rules of docs/ledger.md, replayed for the accounts and auctions that the workload created."""
 
+import math
 from collections import Counter, defaultdict
 from functools import lru_cache
 from itertools import zip_longest
@@ -38,16 +39,20 @@ from ..formats.transactions import (
     CreditLimits,
     MarketControl,
     Postponement,
+    Refusal,
     Registration,
     Repayment,
     Result,
     Transaction,
     Transfer,
+    get_expiry_ms,
 )
 from .account_model import AccountModel
 from .auction_model import AuctionModel, Book
 
 AuctionState = tuple[Terms, AuctionSummary, AuctionResult | None]
+# How long before its submission a bid may be dated, beyond the tolerance of the clocks.
+DROP_MARGIN_MS = 1000
 HALTED_OPERATIONS = (Transfer, Repayment, Issue, Redemption, Creation, Announcement)
 
 
@@ -66,12 +71,15 @@ class LedgerModel:
         self.accounts = AccountModel(evidence.genesis.recovery_delay_ms)
         self.unauthorized_ids: set[bytes] = set()
         self.sealed = AuctionModel(self.balances, evidence.plaintexts)
-        for submission in evidence.submissions:
-            match submission.content:
-                case Transaction(sender=sender, operation=Bid(auction_id)) if (
-                    sender in evidence.random_accounts
-                ):
-                    self.sealed.possible_drop_owners[auction_id].add(submission.validator)
+        # Each with a validator that may have admitted it, and the earliest time of its block.
+        self.droppable_bids = [
+            (item.content, item.validator, item.sent_ms - evidence.tolerance_ms - DROP_MARGIN_MS)
+            for item in evidence.submissions
+            if isinstance(item.content, Transaction)
+            and isinstance(item.content.operation, Bid)
+            and item.content.sender in evidence.random_accounts
+            and item.refusal != Refusal.UNAUTHORIZED
+        ]
         self.books: dict[bytes, Book] = {}
         self.open_books: list[Book] = []
         self.settlements: dict[bytes, list[Settlement]] = defaultdict(list)
@@ -119,6 +127,29 @@ class LedgerModel:
             )
             for profile in profiles
         )
+
+    def may_drop_bid(self, transaction: Transaction, header: Header) -> bool:
+        """Return whether the bid has no position so far, and has lost its authority."""
+        position = self.evidence.positions_by_id.get(transaction.id)
+        profiles = self.accounts.list_profiles(transaction.sender, -math.inf, header.time_ms)
+        auctioneer = self.find_auctioneer(transaction)
+        return (
+            not (position and position.header.height <= header.height)
+            and any(profile.has_authority(transaction, auctioneer) for profile in profiles)
+            and not self.has_lasting_authority(transaction, header.time_ms, header.time_ms)
+        )
+
+    def record_possible_drops(self, header: Header) -> None:
+        """Must be called after the block's transactions."""
+        open_ids = {auction.id for auction in self.sealed.open_auctions}
+        for transaction, validator, first_ms in self.droppable_bids:
+            if (
+                first_ms <= header.time_ms <= get_expiry_ms(transaction.id)
+                and isinstance(bid := transaction.operation, Bid)
+                and bid.auction_id in open_ids
+                and self.may_drop_bid(transaction, header)
+            ):
+                self.sealed.first_drop_heights[bid.auction_id].setdefault(validator, header.height)
 
     def find_authorized_copy(self, transaction: Transaction, time_ms: int) -> Transaction | None:
         profile = self.accounts.get_profile(transaction.sender)
@@ -304,6 +335,7 @@ class LedgerModel:
             result = self.execute_transaction(transaction, position, later_events)
             self.expected_results.append((position, transaction, result))
         self.sealed.collection.record_transfers(previous_balances)
+        self.record_possible_drops(header)
         self.balances_by_height[header.height] = dict(self.balances)
         self.owned_cents_by_height[header.height] = Counter(self.balances) + self.sealed.held
         if self.sealed.collection.held_cents:

@@ -138,7 +138,8 @@ impl MarketExecution<'_> {
         balances: &mut Balances<'_>,
     ) {
         if self.has_timeline()
-            && self.closed_bidder_count + book.bidders.len() > CLOSED_BIDDERS_PER_BLOCK / 2
+            && self.closed_bidder_count + book.bidders.len()
+                > self.work_limits.closed_bidder_count / 2
         {
             self.pending_index.deferred.add_book(&self.market, key, &book, self.time_ms);
             self.market.deferred.books.insert(key, book);
@@ -162,10 +163,10 @@ impl MarketExecution<'_> {
             books.sort_by_key(|(_, book)| bidder_counts[&book.auctioneer.index]);
         }
         for (&key, book) in books {
-            if self.closed_bidder_count >= CLOSED_BIDDERS_PER_BLOCK {
+            if self.closed_bidder_count >= self.work_limits.closed_bidder_count {
                 return;
             }
-            let (visited, rest) = split_book(book);
+            let (visited, rest) = split_book(book, self.work_limits.closed_bidder_count);
             self.market.deferred.books.remove(&key);
             self.pending_index.deferred.remove_book(key);
             self.visit_book(key, &visited, &mut PendingAccounts::new(self, key.0), balances);
@@ -181,15 +182,13 @@ impl MarketExecution<'_> {
     }
 }
 
-/// Returns the first [`CLOSED_BIDDERS_PER_BLOCK`] bidders, and the rest if there is one.
-fn split_book(book: &OpenBook) -> (OpenBook, Option<OpenBook>) {
+/// Returns the first `max_count` bidders, and the rest if there is one.
+fn split_book(book: &OpenBook, max_count: usize) -> (OpenBook, Option<OpenBook>) {
     let mut rest = book.clone();
-    if rest.bidders.len() <= CLOSED_BIDDERS_PER_BLOCK {
+    if rest.bidders.len() <= max_count {
         return (rest, None);
     }
     let mut first = OpenBook { bidders: PersistentMap::default(), ..*book };
-    first
-        .bidders
-        .extend(std::iter::from_fn(|| rest.bidders.pop_first()).take(CLOSED_BIDDERS_PER_BLOCK));
+    first.bidders.extend(std::iter::from_fn(|| rest.bidders.pop_first()).take(max_count));
     (first, Some(rest))
 }

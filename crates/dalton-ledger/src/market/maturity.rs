@@ -66,7 +66,7 @@ impl MarketExecution<'_> {
         visit_count: &mut usize,
         balances: &mut Balances<'_>,
     ) {
-        while *visit_count < LOANS_PER_BLOCK {
+        while *visit_count < self.work_limits.loan_count {
             let first = self.market.loans.schedule.get_min().copied();
             let Some((key, pass)) = first.filter(|(key, _)| key.0 <= self.time_ms) else { return };
             let rules_version = self.market.get_loan_rules(key.1);

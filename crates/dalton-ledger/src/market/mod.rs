@@ -32,6 +32,7 @@ mod participants;
 mod references;
 mod refinancing;
 mod revocation;
+mod set_off;
 mod settlement;
 mod settlement_order;
 mod timeline;
@@ -73,6 +74,7 @@ pub(crate) use self::opening_keys::DeferredKeys;
 pub use self::opening_keys::OPENING_KEYS_PER_BLOCK;
 pub(crate) use self::references::References;
 pub(crate) use self::revocation::BidSigners;
+pub(crate) use self::set_off::SetOffLimits;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use self::timeline::PendingIndex;
 pub(crate) use self::timeline::{ReceiptAmounts, Timeline};
@@ -82,6 +84,7 @@ use crate::balances::Balances;
 use crate::collections::PersistentMap;
 use crate::shared_limit::HolderCounts;
 use crate::state::Head;
+use crate::work_limits::WorkLimits;
 
 /// An auction's cutoff and id, which give the order of the queue.
 type AuctionKey = (Timestamp, AuctionId);
@@ -158,6 +161,9 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version6Sections`].
     #[borsh(skip)]
     pub deferred_keys: DeferredKeys,
+    /// In [`crate::sections::Version6Sections`].
+    #[borsh(skip)]
+    pub set_off_limits: SetOffLimits,
 }
 
 impl Market {
@@ -223,6 +229,7 @@ pub(crate) struct MarketExecution<'a> {
     rules_version: RulesVersion,
     height: Height,
     time_ms: Timestamp,
+    work_limits: WorkLimits,
     pub holders: HolderCounts,
     pub market: Market,
     events: Vec<LedgerEvent>,
@@ -254,6 +261,7 @@ impl<'a> MarketExecution<'a> {
             rules_version: input.rules_version,
             height: input.height,
             time_ms: input.time_ms,
+            work_limits: WorkLimits::for_height(input.height),
             holders: parent.registry.apply_role_changes(balances.count_holders()),
             market: parent.market.clone(),
             events: Vec::new(),
@@ -331,6 +339,7 @@ impl<'a> MarketExecution<'a> {
         self.market.usage.record_finish(&auction);
         self.market.bid_signers.remove_auction(id);
         self.market.original_cutoffs.remove(&id);
+        self.market.set_off_limits.remove(&id);
         self.market.timeline.limits.remove_auction((auction.summary.cutoff_ms, id));
         self.events.push(LedgerEvent::AuctionFinished { auction });
         self.market.collection.needs_retry = true;

@@ -19,7 +19,8 @@ pub(crate) type DeferredKeys = PersistentMap<AuctionId, Vec<(ValidatorIndex, Ope
 
 impl MarketExecution<'_> {
     pub(super) fn is_key_budget_spent(&self) -> bool {
-        self.rules_version >= RulesVersion::V5 && self.accepted_key_count >= OPENING_KEYS_PER_BLOCK
+        self.rules_version >= RulesVersion::V5
+            && self.accepted_key_count >= self.work_limits.opening_key_count
     }
 
     pub(super) fn defer_opening_key(

@@ -91,7 +91,7 @@ impl MarketExecution<'_> {
         match self.rules_version {
             RulesVersion::V1 => VERSION_1_BIDDERS_PER_BLOCK,
             RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
-                SETTLED_BIDDERS_PER_BLOCK
+                self.work_limits.settled_bidder_count
             }
         }
     }

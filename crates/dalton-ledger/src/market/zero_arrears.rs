@@ -8,7 +8,7 @@ use dalton_types::{LoanId, LoanStatus, RulesVersion, Timestamp};
 
 use super::collection::FIRST_LOAN_ID;
 use super::loans::AccruedLoan;
-use super::{LOANS_PER_BLOCK, Market, MarketExecution};
+use super::{Market, MarketExecution};
 use crate::collections::PersistentMap;
 
 /// A snapshot omits this index, because the loans determine it. It has no loan of rules version 1.
@@ -77,7 +77,7 @@ impl MarketExecution<'_> {
             .chain(market.find_first_collection_time())
             .fold(self.time_ms, Timestamp::min);
         let mut visit_count = 0;
-        while visit_count < LOANS_PER_BLOCK
+        while visit_count < self.work_limits.loan_count
             && let Some((zero_ms, id)) = self.find_first_zero_time()
             && zero_ms <= last_ms
             // Only a round that began before the upgrade can hold the loan.
@@ -88,7 +88,7 @@ impl MarketExecution<'_> {
             let mut loan = loan.expect("an unpaid loan is retained").accrue_until_zero();
             let payment = loan.split_payment(0);
             self.record_payment(&mut loan, payment, zero_ms);
-            self.market.correct_credit(&loan, payment.principal_cents, zero_ms);
+            self.market.correct_credit(&loan, payment.principal_cents, zero_ms, self.rules_version);
         }
     }
 }

@@ -33,7 +33,7 @@ pub use self::grace::MAX_GRACE_MS;
 use self::round::Round;
 pub(super) use self::version_1::Version1Loans;
 use super::loans::AccruedLoan;
-use super::{LOANS_PER_BLOCK, Market, MarketExecution};
+use super::{Market, MarketExecution};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
 
@@ -262,11 +262,11 @@ impl MarketExecution<'_> {
             blocking_ms = self.find_pending_version_1_visit();
         }
         let mut step_count = 0;
-        while step_count < COLLECTION_STEPS_PER_BLOCK
+        while step_count < self.work_limits.collection_step_count
             && let Some(mut round) =
                 self.market.collection.round.take().or_else(|| self.start_round(blocking_ms))
         {
-            while step_count < COLLECTION_STEPS_PER_BLOCK && !round.is_finished() {
+            while step_count < self.work_limits.collection_step_count && !round.is_finished() {
                 step_count += self.advance_round(&mut round, balances);
             }
             if !round.is_finished() {
@@ -281,7 +281,8 @@ impl MarketExecution<'_> {
         let loans = &self.market.loans;
         let mut due_keys = loans.schedule.keys().take_while(|key| key.0 <= self.time_ms).zip(0..);
         let (key, _) = due_keys.find(|(key, index)| {
-            *index == LOANS_PER_BLOCK || self.market.get_loan_rules(key.1) == RulesVersion::V1
+            *index == self.work_limits.loan_count
+                || self.market.get_loan_rules(key.1) == RulesVersion::V1
         })?;
         Some(key.0)
     }

@@ -13,7 +13,7 @@ use crate::balances::Balances;
 use crate::collections::PersistentMap;
 use crate::market::loans::AccruedLoan;
 use crate::market::timeline::PendingAccounts;
-use crate::market::{LOANS_PER_BLOCK, Market, MarketExecution};
+use crate::market::{Market, MarketExecution};
 
 /// How long after maturity a collection may wait for funds that auctions hold. Rules version 3 has no
 /// such limit, because an outage can exceed it, and those auctions finish without the loan.
@@ -95,7 +95,7 @@ impl MarketExecution<'_> {
         while let Some(key @ (_, id)) = (self.market.version_1_loans.debts)
             .find_due_key(self.market.version_1_cursor, self.time_ms)
         {
-            if visit_count >= LOANS_PER_BLOCK {
+            if visit_count >= self.work_limits.loan_count {
                 return;
             }
             visit_count += 1 + self.market.count_queue_scan_steps();
@@ -140,7 +140,12 @@ impl MarketExecution<'_> {
                 self.debit_account(borrower.index, payment.paid_cents, maturity_ms, balances);
                 self.deposit_receipt(lender.index, payment.paid_cents, maturity_ms, balances);
                 self.record_payment(loan, payment, maturity_ms);
-                self.market.correct_credit(loan, payment.principal_cents, maturity_ms);
+                self.market.correct_credit(
+                    loan,
+                    payment.principal_cents,
+                    maturity_ms,
+                    self.rules_version,
+                );
             }
             Ok(payment) if payment.paid_cents <= funds_cents && can_wait => return,
             _ => self.record_default(loan),

@@ -29,6 +29,8 @@ pub struct Harness {
     /// The status of the next cutoff closes.
     pub close_status: CloseStatus,
     pending: Vec<Transaction>,
+    /// The genesis balances plus the applied issues, less the applied redemptions.
+    supply_cents: u64,
     /// The booked balances that the transactions and events through a height give.
     booked_cents: (Height, BTreeMap<PublicKey, i128>),
     sealers: BTreeMap<(AuctionId, usize), BidSealer>,
@@ -76,6 +78,7 @@ impl Harness {
             sealing_key: TestSealingKey::new(1),
             close_status: CloseStatus::Complete,
             pending: Vec::new(),
+            supply_cents: GENESIS_ACCOUNT_COUNT as u64 * INITIAL_BALANCE_CENTS,
             booked_cents: Default::default(),
             sealers: BTreeMap::new(),
         }
@@ -209,6 +212,12 @@ impl Harness {
             let result = result.expect("the transaction has a position");
             let entry = BlockEntry { id: transaction.get_id(), result };
             entries.push(entry);
+            match transaction.get_body().operation {
+                _ if result != TransactionResult::Applied => {}
+                Operation::IssueMoney { amount_cents, .. } => self.supply_cents += amount_cents,
+                Operation::RedeemMoney { amount_cents, .. } => self.supply_cents -= amount_cents,
+                _ => {}
+            }
             if let Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } =
                 transaction.get_body().operation
             {
@@ -219,16 +228,18 @@ impl Harness {
         }
         let accounts = (0..self.account_count).filter_map(|index| self.fixture.get_account(index));
         let balances_cents: u128 = accounts.map(|account| u128::from(account.balance_cents)).sum();
-        let supply_cents = GENESIS_ACCOUNT_COUNT as u64 * INITIAL_BALANCE_CENTS;
         assert_eq!(
             balances_cents + self.fixture.ledger.sum_auction_held_cents(),
-            supply_cents.into()
+            self.supply_cents.into()
         );
         entries
     }
 
     pub fn commit_recovery(&mut self, lost_sealing_keys: Vec<SealingKey>) {
-        let time_ms = self.fixture.get_time_after(1);
+        self.commit_recovery_at(self.fixture.get_time_after(1), lost_sealing_keys);
+    }
+
+    pub fn commit_recovery_at(&mut self, time_ms: Timestamp, lost_sealing_keys: Vec<SealingKey>) {
         let (reporters, discarded_height) = (Vec::new(), None);
         let recovery = ChainRecovery { time_ms, reporters, discarded_height, lost_sealing_keys };
         let block = self.fixture.create_child(time_ms, &[]);

@@ -1,6 +1,8 @@
 //! Seeded histories that mix refinancing, halts, outages, moved cutoffs, freezes and key removals.
 //! The harness checks the money supply after each block, and audits each auction.
 
+mod small_budgets;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use dalton_types::Direction::*;
@@ -27,17 +29,18 @@ struct Run {
     /// The block times of each halt and of its resumption.
     halts_ms: Vec<(Timestamp, Option<Timestamp>)>,
     /// The initial balances plus the applied transfers.
-    transferred_cents: [i64; 5],
+    transferred_cents: [i128; 5],
+    /// Multiplies every amount but those of the first loans.
+    scale: u64,
     first_height: Height,
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
-        let (mut harness, mut generator) =
-            (Harness::with_controls(), Generator::seed_from_u64(seed));
+    fn new(seed: u64, mut harness: Harness, unrelated_loan_count: usize, scale: u64) -> Self {
+        let mut generator = Generator::seed_from_u64(seed);
         let maturity_ms = harness.fixture.get_time_after(10 * DAY_MS);
-        if seed % 8 == 1 {
-            add_unrelated_loans(&mut harness, 2000 + seed as usize % 500, maturity_ms);
+        if unrelated_loan_count > 0 {
+            add_unrelated_loans(&mut harness, unrelated_loan_count, maturity_ms);
         }
         let debts = [0, 1, 2, 3, 4].map(|index| {
             let lender = MEMBERS[(index + generator.random_range(1..5)) % 5];
@@ -48,7 +51,7 @@ impl Run {
         let mut scenario = Scenario::from_harness(harness, maturity_ms, &debts, balances_cents);
         let harness = &mut scenario.harness;
         for member in MEMBERS {
-            let limit_cents = CREDIT_LIMIT_CENTS;
+            let limit_cents = scale * CREDIT_LIMIT_CENTS;
             let limits = MEMBERS.map(|bidder| CreditLimit { bidder: get_key(bidder), limit_cents });
             let operation = Operation::SetCreditLimits { bidder_list: 0, limits: limits.into() };
             harness.queue_operation(member, operation);
@@ -58,20 +61,21 @@ impl Run {
         Self {
             auction_ids: scenario.loan_ids.iter().map(|id| id.auction_id).zip(MEMBERS).collect(),
             first_height: scenario.harness.fixture.ledger.get_height(),
-            transferred_cents: balances_cents.map(|cents| cents as i64),
+            transferred_cents: balances_cents.map(|cents| cents as i128),
             halts_ms: Vec::new(),
+            scale,
             scenario,
             generator,
         }
     }
 
     fn create_auction(&mut self, auctioneer: usize, idle_bidders: &[PublicKey]) {
-        let Self { scenario, generator, auction_ids, .. } = self;
+        let Self { scenario, generator, auction_ids, scale, .. } = self;
         let time_ms = scenario.harness.fixture.get_time_after(generator.random_range(2100..7000));
         let cutoff_ms = Timestamp(time_ms.0.next_multiple_of(1000) + scenario.maturity_ms.0 % 1000);
         let direction = if generator.random_bool(0.8) { LowestRateFirst } else { HighestRateFirst };
         let mut terms = scenario.create_terms(direction, cutoff_ms);
-        terms.clearing.offering_cents = 10_000 * generator.random_range(1..4);
+        terms.clearing.offering_cents = *scale * 10_000 * generator.random_range(1..4);
         terms.maturity_ms = cutoff_ms.add_ms(1000 * generator.random_range(1..12));
         terms.bidder_list = Some(0);
         let extension_ms = 1000 * generator.random_range(2..5);
@@ -98,7 +102,8 @@ impl Run {
         let rate_ppm = *[0, 2_000_000_000, -2_000_000_000].choose(generator).unwrap();
         for bid_id in 0..5 {
             let bidder = *MEMBERS.choose(generator).unwrap();
-            harness.queue_bid(id, bidder, bid_id, 5000 * generator.random_range(1..5), rate_ppm);
+            let cents = *scale * 5000 * generator.random_range(1..5);
+            harness.queue_bid(id, bidder, bid_id, cents, rate_ppm);
         }
         if !idle_bidders.is_empty() && generator.random_bool(0.3) {
             harness.enlarge_book(id, idle_bidders);
@@ -149,16 +154,16 @@ impl Run {
                 }
             }
             24..28 => {
-                let cents = generator.random_range(1..20_000);
+                let cents = self.scale * generator.random_range(1..20_000);
                 let transfer = create_transfer(MEMBERS[other_index], cents);
                 if harness.commit_operation(member, transfer) == Applied {
-                    self.transferred_cents[index] -= cents as i64;
-                    self.transferred_cents[other_index] += cents as i64;
+                    self.transferred_cents[index] -= cents as i128;
+                    self.transferred_cents[other_index] += cents as i128;
                 }
             }
             28..32 => {
                 if let Some(&Loan { id: loan_id, .. }) = loans.choose(generator) {
-                    let principal_cents = generator.random_bool(0.5).then_some(3000);
+                    let principal_cents = generator.random_bool(0.5).then_some(self.scale * 3000);
                     harness
                         .queue_operation(member, Operation::RepayLoan { loan_id, principal_cents });
                 }
@@ -216,8 +221,8 @@ impl Run {
         let keys = MEMBERS.map(get_key);
         let mut balances_cents = BTreeMap::from_iter(keys.into_iter().zip(self.transferred_cents));
         let mut add_payment = |payer, recipient, cents: u64| {
-            *balances_cents.entry(payer).or_default() -= cents as i64;
-            *balances_cents.entry(recipient).or_default() += cents as i64;
+            *balances_cents.entry(payer).or_default() -= cents as i128;
+            *balances_cents.entry(recipient).or_default() += cents as i128;
         };
         let mut defaulters = BTreeSet::new();
         for (_, event) in harness.iter_events().filter(|entry| entry.0 > self.first_height) {
@@ -268,6 +273,10 @@ impl Run {
             self.scenario.harness.queue_operation(TREASURY, create_transfer(member, 500_000));
         }
         self.scenario.commit_blocks(3);
+        self.check_unused_credit();
+    }
+
+    fn check_unused_credit(&mut self) {
         for auctioneer in MEMBERS {
             assert!(self.list_loans(auctioneer).iter().all(|loan| loan.principal_cents == 0));
             let harness = &mut self.scenario.harness;
@@ -278,14 +287,15 @@ impl Run {
             harness.settle_auction(id);
             let settlements = harness.list_settlements(id);
             let credits_cents = Vec::from_iter(settlements.iter().map(|it| it.limits.credit_cents));
-            assert_eq!(credits_cents, [Some(CREDIT_LIMIT_CENTS); 4]);
+            assert_eq!(credits_cents, [Some(self.scale * CREDIT_LIMIT_CENTS); 4]);
         }
     }
 }
 
 fn check_seed(seed: u64) {
     println!("seed={seed}");
-    let mut run = Run::new(seed);
+    let unrelated_loan_count = if seed % 8 == 1 { 2000 + seed as usize % 500 } else { 0 };
+    let mut run = Run::new(seed, Harness::with_controls(), unrelated_loan_count, 1);
     let idle_bidders = match seed % 60 {
         2 => run.scenario.harness.register_idle_bidders(),
         _ => Vec::new(),

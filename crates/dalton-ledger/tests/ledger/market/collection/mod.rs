@@ -11,6 +11,7 @@ mod postponement;
 mod privacy;
 mod reference_model;
 mod refinancing;
+mod set_offs;
 mod version_1_order;
 mod zero_arrears;
 

@@ -1,0 +1,271 @@
+//! Linked refinancings whose cutoffs move past the maturity: `B` lends to `A` what it owes to `C`.
+
+use dalton_types::Direction::*;
+use dalton_types::LoanStatus::*;
+use rand::rngs::Xoshiro256PlusPlus as Generator;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::market::control::create_postponement;
+
+const A: usize = MEMBERS[0];
+const B: usize = MEMBERS[1];
+const C: usize = MEMBERS[2];
+const D: usize = MEMBERS[3];
+const E: usize = MEMBERS[4];
+const PRINCIPAL_CENTS: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Delay {
+    Outage,
+    Postponement,
+    Halt,
+}
+
+const DELAYS: [Delay; 3] = [Delay::Outage, Delay::Postponement, Delay::Halt];
+
+fn create_linked_debts(rate_ppm: i32) -> [Debt; 2] {
+    [(A, B), (B, C)].map(|(borrower, lender)| Debt {
+        rate_ppm,
+        ..create_debt(borrower, lender, PRINCIPAL_CENTS)
+    })
+}
+
+impl Scenario {
+    /// Refinances the debt `debt_index` at its maturity, under the default outage rule. Each of `bids`
+    /// is a lender and its cents, and has a higher rate than the previous one.
+    fn offer_refinancing(
+        &mut self,
+        debt_index: usize,
+        offering_cents: u64,
+        bids: &[(usize, u64)],
+    ) -> AuctionId {
+        let loan = self.iter_loans().nth(debt_index).unwrap();
+        let borrower = MEMBERS.into_iter().find(|&member| get_key(member) == loan.borrower);
+        let mut terms = self.create_terms(LowestRateFirst, self.maturity_ms);
+        (terms.refinances, terms.outage_rule) = (Some(loan.id.auction_id), OutageRule::default());
+        terms.clearing.offering_cents = offering_cents;
+        let id = self.create_auction(borrower.unwrap(), terms);
+        for (&(lender, cents), bid_id) in bids.iter().zip(0..) {
+            self.harness.queue_bid(id, lender, bid_id, cents, 50 * bid_id as i32);
+        }
+        self.commit_blocks(1);
+        id
+    }
+
+    /// Each lender of the linked debts bids the principal.
+    fn offer_linked_refinancings(&mut self) -> [AuctionId; 2] {
+        [(0, B), (1, C)].map(|(debt_index, lender)| {
+            self.offer_refinancing(debt_index, PRINCIPAL_CENTS, &[(lender, PRINCIPAL_CENTS)])
+        })
+    }
+
+    /// Moves the cutoffs past the maturity, and commits a block 1 s after it.
+    fn delay_cutoffs(&mut self, ids: &[AuctionId], delay: Delay) {
+        let operations = match delay {
+            Delay::Outage => Vec::new(),
+            Delay::Postponement => Vec::from_iter(
+                ids.iter().map(|&id| create_postponement(id, self.maturity_ms.add_ms(5000))),
+            ),
+            Delay::Halt => vec![Operation::HaltMarket {}],
+        };
+        for operation in operations {
+            assert_eq!(self.harness.commit_operation(0, operation), Applied);
+        }
+        self.harness.commit_at(self.maturity_ms.add_ms(1000));
+        if matches!(delay, Delay::Halt) {
+            assert_eq!(self.harness.commit_operation(0, Operation::ResumeMarket {}), Applied);
+        }
+    }
+
+    /// Returns the awarded cents of each auction, once every grace period has ended. All have the same cutoff.
+    fn settle_refinancings<const N: usize>(&mut self, ids: [AuctionId; N]) -> [u64; N] {
+        while self.harness.get_auction(ids[0]).phase == AuctionPhase::Open {
+            self.harness.close_auction(ids[0]);
+        }
+        ids.iter().for_each(|&id| self.harness.queue_opening_key(id));
+        self.commit_blocks(1);
+        let awards_cents = ids.map(|id| self.harness.settle_auction(id).total_awarded_cents);
+        self.harness.commit_after(900_000);
+        awards_cents
+    }
+
+    /// Returns the principal of the auction's first loan.
+    fn get_new_principal(&self, auction_id: AuctionId) -> u64 {
+        self.harness.get_loan(LoanId { auction_id, index: 0 }).unwrap().principal_cents
+    }
+
+    /// `D` owes `E` 1.5 s after the maturity, and borrows that from `lender` in an auction with that cutoff.
+    fn settle_third_party_auction(&mut self, id: AuctionId) -> u64 {
+        self.harness.close_auction(id);
+        self.harness.settle_auction(id).total_awarded_cents
+    }
+
+    fn create_third_party_auction(&mut self, lender: usize, cents: u64) -> AuctionId {
+        let terms = self.create_terms(LowestRateFirst, self.maturity_ms.add_ms(1500));
+        let id = self.create_auction(D, terms);
+        self.harness.queue_bid(id, lender, 0, cents, 0);
+        self.commit_blocks(1);
+        id
+    }
+}
+
+/// Both borrowers keep 500 cents for the interest.
+#[test]
+fn linked_refinancings_roll_over_after_their_cutoffs_move() {
+    for delay in DELAYS {
+        let mut scenario = Scenario::new(&create_linked_debts(36_000), [500, 500, 0, 0, 0]);
+        let ids = scenario.offer_linked_refinancings();
+        scenario.delay_cutoffs(&ids, delay);
+        let interest_cents = scenario.iter_loans().next().unwrap().interest_cents as u64;
+        assert_eq!(scenario.list_balances(), [0, 0, 1000, 0, 0], "{delay:?}");
+        assert_eq!(scenario.settle_refinancings(ids), [PRINCIPAL_CENTS; 2], "{delay:?}");
+        assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 2], 0));
+        assert_eq!(scenario.get_new_principal(ids[0]), PRINCIPAL_CENTS + interest_cents - 500);
+        assert_eq!(scenario.list_balances(), [0, 1000 - interest_cents, interest_cents, 0, 0]);
+        scenario.check_replay();
+    }
+}
+
+#[test]
+fn rules_version_4_has_no_set_off() {
+    for delay in DELAYS {
+        let debts = create_linked_debts(0);
+        let mut scenario = Scenario::with_rules(RulesVersion::V4, &debts, [500, 500, 0, 0, 0]);
+        let ids = scenario.offer_linked_refinancings();
+        scenario.delay_cutoffs(&ids, delay);
+        assert_eq!(scenario.settle_refinancings(ids), [0, PRINCIPAL_CENTS], "{delay:?}");
+    }
+}
+
+#[test]
+fn lender_without_a_bid_is_repaid_at_the_maturity() {
+    let debts = [create_debt(A, B, 500), Debt { delay_ms: 1500, ..create_debt(D, E, 500) }];
+    let mut scenario = Scenario::new(&debts, [500, 0, 0, 0, 0]);
+    let id = scenario.offer_refinancing(0, 500, &[(TREASURY, 500)]);
+    let other_id = scenario.create_third_party_auction(B, 500);
+    scenario.delay_cutoffs(&[id], Delay::Outage);
+    assert_eq!(scenario.settle_third_party_auction(other_id), 500);
+    assert_eq!(scenario.settle_refinancings([id]), [500]);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 2], 0));
+}
+
+/// A rule that withheld `A`'s cash from a lender with a bid would default `D`.
+#[test]
+fn cash_of_a_short_borrower_funds_a_third_party_before_the_new_cutoff() {
+    let [first, second] = create_linked_debts(0);
+    let debts = [first, second, Debt { delay_ms: 1500, ..create_debt(D, E, 99_000) }];
+    let mut scenario = Scenario::new(&debts, [99_000, 0, 0, 0, 0]);
+    let ids = [(0, B), (1, C)].map(|(debt_index, lender)| {
+        scenario.offer_refinancing(debt_index, 1000, &[(lender, 1000)])
+    });
+    let other_id = scenario.create_third_party_auction(C, 99_000);
+    scenario.delay_cutoffs(&ids, Delay::Outage);
+    assert_eq!(scenario.settle_third_party_auction(other_id), 99_000);
+    assert_eq!(scenario.settle_refinancings(ids), [1000; 2]);
+    assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 3], 0));
+}
+
+/// Each loan accrues exactly 10.5 cents in its one day.
+#[test]
+fn interest_of_half_a_cent_is_rounded_once() {
+    for cash_cents in [11, 12, 500] {
+        let mut harness = Harness::new();
+        harness.commit_after(1);
+        let start_ms = Timestamp(harness.fixture.get_time_after(6000).0.next_multiple_of(DAY_MS));
+        let maturity_ms = start_ms.add_ms(2 * INTERVAL_MS + DAY_MS);
+        let debts = create_linked_debts(37_800);
+        let balances_cents = [cash_cents, 0, 0, 0, 0];
+        let mut scenario = Scenario::from_harness(harness, maturity_ms, &debts, balances_cents);
+        let durations_ms =
+            scenario.iter_loans().map(|loan| maturity_ms.get_ms_since(loan.start_ms));
+        assert_eq!(Vec::from_iter(durations_ms), [DAY_MS; 2]);
+        let ids = scenario.offer_linked_refinancings();
+        scenario.delay_cutoffs(&ids, Delay::Outage);
+        assert_eq!(scenario.settle_refinancings(ids), [PRINCIPAL_CENTS; 2]);
+        assert_eq!(Vec::from_iter(scenario.iter_loans().map(|loan| loan.interest_cents)), [11; 2]);
+        assert_eq!(scenario.list_balances(), [0, cash_cents - 11, 11, 0, 0]);
+        assert_eq!(scenario.count_defaults(), 0);
+    }
+}
+
+/// The lender's funds at the original cutoff are 100,300 cents.
+#[test]
+fn lender_can_bid_only_the_cash_that_rounds_have_collected_from_it() {
+    for (bid_cents, expected_cents) in [(100_300, 100_300), (100_301, 0)] {
+        let mut scenario = Scenario::new(&create_linked_debts(0), [500, 300, 0, 0, 0]);
+        let ids = [(0, B, bid_cents), (1, C, PRINCIPAL_CENTS)].map(|(index, lender, cents)| {
+            scenario.offer_refinancing(index, cents, &[(lender, cents)])
+        });
+        scenario.delay_cutoffs(&ids, Delay::Outage);
+        assert_eq!(scenario.settle_refinancings(ids), [expected_cents, PRINCIPAL_CENTS]);
+        assert_eq!(scenario.count_defaults(), usize::from(expected_cents == 0));
+    }
+}
+
+/// `A` needs cash for `D`. A set-off would displace the treasury's bid, and leave `A` 250 cents short.
+#[test]
+fn set_off_does_not_displace_a_bid_that_raises_more() {
+    let [first, second] = create_linked_debts(0);
+    let debts = [first, second, create_debt(A, D, PRINCIPAL_CENTS)];
+    for offering_cents in [199_500, 199_501] {
+        let mut scenario = Scenario::new(&debts, [500, 0, 0, 0, 0]);
+        let ids = [
+            scenario.offer_refinancing(0, offering_cents, &[(B, 100_000), (TREASURY, 199_500)]),
+            scenario.offer_refinancing(1, PRINCIPAL_CENTS, &[(C, PRINCIPAL_CENTS)]),
+        ];
+        scenario.delay_cutoffs(&ids, Delay::Outage);
+        assert_eq!(scenario.settle_refinancings(ids), [199_500, PRINCIPAL_CENTS]);
+        assert_eq!(scenario.count_defaults(), 0);
+    }
+}
+
+#[test]
+fn lender_that_was_overdue_at_the_original_cutoff_cannot_renew_its_loan() {
+    let debts = [Debt { delay_ms: 1000, ..create_debt(A, B, 500) }, create_debt(B, C, 500)];
+    let mut scenario = Scenario::new(&debts, [0; 5]);
+    let maturity_ms = scenario.maturity_ms;
+    let own_id = scenario.offer_refinancing(1, 500, &[]);
+    scenario.maturity_ms = maturity_ms.add_ms(1000);
+    let id = scenario.offer_refinancing(0, 500, &[(B, 500)]);
+    scenario.harness.commit_operation(B, create_postponement(own_id, maturity_ms.add_ms(60_000)));
+    scenario.delay_cutoffs(&[id], Delay::Postponement);
+    assert_eq!(scenario.settle_refinancings([id]), [0]);
+}
+
+/// Four members borrow in a chain or a cycle, and each keeps cash for at least its interest.
+#[test]
+fn no_delay_defaults_a_chain_of_full_roll_overs() {
+    for seed in 0..60 {
+        let mut generator = Generator::seed_from_u64(seed);
+        let last_lender = *[A, E].choose(&mut generator).unwrap();
+        let debts = [(A, B), (B, C), (C, D), (D, last_lender)].map(|(borrower, lender)| Debt {
+            rate_ppm: 50 * generator.random_range(0..720),
+            ..create_debt(borrower, lender, generator.random_range(50_000..PRINCIPAL_CENTS))
+        });
+        let balances_cents = [(); 5].map(|()| generator.random_range(100..20_000));
+        let mut scenario = Scenario::new(&debts, balances_cents);
+        let ids = [0, 1, 2, 3].map(|index| {
+            let Debt { lender, principal_cents, .. } = debts[index];
+            scenario.offer_refinancing(index, principal_cents, &[(lender, principal_cents)])
+        });
+        scenario.delay_cutoffs(&ids, DELAYS[seed as usize % 3]);
+        scenario.settle_refinancings(ids);
+        assert_eq!(scenario.list_statuses(), [Repaid; 4], "seed {seed}");
+        assert_eq!(scenario.count_defaults(), 0, "seed {seed}");
+    }
+}
+
+/// `A` repays `D` from its own cash and renews only `B`'s loan. The grace period pays half of that cash
+/// to `B`, which passes it on.
+#[test]
+#[should_panic(expected = "a borrower with enough cash has defaulted")]
+fn known_issue_grace_period_spends_the_cash_for_a_lender_without_a_bid() {
+    let [first, second] = create_linked_debts(0);
+    let mut scenario = Scenario::new(&[first, second, create_debt(A, D, 500)], [500, 0, 0, 0, 0]);
+    let ids = scenario.offer_linked_refinancings();
+    scenario.delay_cutoffs(&ids, Delay::Outage);
+    assert_eq!(scenario.settle_refinancings(ids), [PRINCIPAL_CENTS; 2]);
+    assert_eq!(scenario.count_defaults(), 0, "a borrower with enough cash has defaulted");
+}
