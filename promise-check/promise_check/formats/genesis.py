@@ -4,14 +4,16 @@ import json
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from .borsh import encode_bytes, encode_integer, require_condition
 from .signatures import create_message, hash_sha256, is_signature_valid
 
 # Validators by index, and archives by the negative numbers from -1.
 Endpoints = dict[int, str]
-# Registering an archive changes only the configuration's number.
+# Registering an archive changes only the configuration's number, and a recovery also its quota.
 CONFIGURATION_COUNT = 17
+MAX_BATCH_QUOTA_BYTES = 8 << 20
 ROLE_BITS = ("operator", "issuer", "recovery", "auditor")
 
 
@@ -48,14 +50,16 @@ class Genesis:
         require_condition(self.is_quorum(signers), f"signers {signers} are not a quorum")
 
 
-def load_genesis(path: Path) -> Genesis:
-    document = json.loads(path.read_bytes())
-    validators, accounts = document["validators"], document["accounts"]
+def encode_parameters(document: dict[str, Any], recovery_count: int) -> bytes:
+    """Return the parameters after `recovery_count` recoveries, and the number of validators."""
+    quota_bytes = document["parameters"]["batch_quota_bytes"]
+    for _ in range(recovery_count):
+        quota_bytes += -1 if quota_bytes == MAX_BATCH_QUOTA_BYTES else 1
     parameters = (
         encode_integer(document["parameters"]["block_interval_ms"], 8)
-        + encode_integer(document["parameters"]["batch_quota_bytes"], 4)
+        + encode_integer(quota_bytes, 4)
         + encode_integer(document["parameters"]["snapshot_interval_blocks"], 8)
-        + encode_integer(len(validators), 4)
+        + encode_integer(len(document["validators"]), 4)
     )
     if capacity := document["parameters"].get("capacity"):
         rates = (capacity["sustained_bytes_per_s"], capacity["burst_bytes_per_s"])
@@ -66,15 +70,22 @@ def load_genesis(path: Path) -> Genesis:
     if controls := document["parameters"].get("operator_controls"):
         delay = encode_integer(controls["recovery_delay_ms"], 8)
         parameters = encode_integer(2**64 - 3, 8) + delay + parameters
+    return parameters
+
+
+def load_genesis(path: Path) -> Genesis:
+    document = json.loads(path.read_bytes())
+    validators, accounts = document["validators"], document["accounts"]
+    controls = document["parameters"].get("operator_controls")
     encoding = bytearray([document["version"]]) + encode_bytes(document["chain_name"].encode())
-    encoding += encode_integer(document["time_ms"], 8) + parameters
-    configuration = parameters
+    encoding += encode_integer(document["time_ms"], 8) + encode_parameters(document, 0)
+    entries = b""
     for validator in validators:
         key_and_stake = bytes.fromhex(validator["public_key"])
         key_and_stake += encode_integer(validator["stake"], 8)
         encoding += encode_bytes(validator["name"].encode()) + key_and_stake
         encoding += encode_integer(validator["bond_cents"], 8)
-        configuration += b"\1" + key_and_stake + b"\0"
+        entries += b"\1" + key_and_stake + b"\0"
     encoding += encode_integer(len(accounts), 4)
     for account in accounts:
         encoding += bytes.fromhex(account["public_key"])
@@ -89,8 +100,9 @@ def load_genesis(path: Path) -> Genesis:
     return Genesis(
         chain_id=hash_sha256(bytes(encoding)),
         configuration_hashes=tuple(
-            hash_sha256(encode_integer(number, 8) + configuration)
+            hash_sha256(encode_integer(number, 8) + encode_parameters(document, count) + entries)
             for number in range(CONFIGURATION_COUNT)
+            for count in range(number + 1)
         ),
         public_keys=tuple(bytes.fromhex(validator["public_key"]) for validator in validators),
         stakes=tuple(validator["stake"] for validator in validators),
