@@ -153,10 +153,9 @@ def check_median_time(evidence: Evidence) -> Verdict:
             for pin in vote_set.pins:
                 verify_pin(genesis, pin)
             for certificate in vote_set.cutoff_certificates:
-                hashes = genesis.configuration_hashes
-                require_condition(header.configuration_hash in hashes, "unknown configuration")
-                number = hashes.index(header.configuration_hash)
-                verify_cutoff_certificate(genesis, number, certificate)
+                number = genesis.find_configuration_number(header.configuration_hash)
+                require_condition(number is not None, "unknown configuration")
+                verify_cutoff_certificate(genesis, number or 0, certificate)
             time_ms = compute_block_time_ms(genesis, vote_set)
             require_condition(
                 header.time_ms == time_ms,

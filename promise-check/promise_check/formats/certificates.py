@@ -98,7 +98,7 @@ def verify_certified_header(genesis: Genesis, certified: CertifiedHeader) -> Non
         f"vote target is not the header at height {last.height}",
     )
     require_condition(
-        last.configuration_hash in genesis.configuration_hashes,
+        genesis.find_configuration_number(last.configuration_hash) is not None,
         "configuration_hash is not that of the genesis validators",
     )
     for signer in certified.signers:

@@ -20,13 +20,18 @@ ROLE_BITS = ("operator", "issuer", "recovery", "auditor")
 @dataclass(frozen=True)
 class Genesis:
     chain_id: bytes
-    configuration_hashes: tuple[bytes, ...]
+    # By configuration number, the hash after each possible count of recoveries.
+    configuration_hashes: tuple[frozenset[bytes], ...]
     public_keys: tuple[bytes, ...]
     stakes: tuple[int, ...]
     block_interval_ms: int
     recovery_delay_ms: int = 0
     # None if the file has an account table.
     supply_cents: int | None = None
+
+    def find_configuration_number(self, configuration_hash: bytes) -> int | None:
+        entries = enumerate(self.configuration_hashes)
+        return next((number for number, hashes in entries if configuration_hash in hashes), None)
 
     def sum_stake(self, validators: Iterable[int]) -> int:
         return sum(self.stakes[index] for index in set(validators))
@@ -100,9 +105,13 @@ def load_genesis(path: Path) -> Genesis:
     return Genesis(
         chain_id=hash_sha256(bytes(encoding)),
         configuration_hashes=tuple(
-            hash_sha256(encode_integer(number, 8) + encode_parameters(document, count) + entries)
+            frozenset(
+                hash_sha256(
+                    encode_integer(number, 8) + encode_parameters(document, count) + entries
+                )
+                for count in range(number + 1)
+            )
             for number in range(CONFIGURATION_COUNT)
-            for count in range(number + 1)
         ),
         public_keys=tuple(bytes.fromhex(validator["public_key"]) for validator in validators),
         stakes=tuple(validator["stake"] for validator in validators),
