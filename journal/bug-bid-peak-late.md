@@ -1,44 +1,41 @@
 # A peak made accepted bids late without a fault
 
-An independent model tester found two cases on one host. Both were traced in the simulator, by changing one mechanism at a time.
-
-**Both are open.** The commit "Spread bid batches over their slot, and let a peak exceed a new window" has the two changes below, and the commit "Withdraw the changes to the pacing of bids" takes them out.
-With them the transport's tests, 236 `small::` scenarios and 14 `resized::` ones passed. But they change the timing of every run with large bid batches, the other variants had not run, and real processes had confirmed neither.
+**Found by** an independent model tester, in two cases on one host, and [on 64 machines](throughput-on-machines.md). Both cases were traced in the simulator, by changing one mechanism at a time.
 
 ## The first peak on new connections
 
-Four validators are 150 ms apart on unlimited links, and get 80,000 bids in the last second, three copies each.
+Four validators are 150 ms apart on unlimited links. On processes, up to 43% of 24,000 accepted bids were late. In the simulator, 4,425 and 5,384 of 80,000 were.
 
-| Variant | Seed | Late accepted bids | Refused timely bids |
-| --- | --- | --- | --- |
-| Before | 1; 2 | 5,384; 4,425 | 9,894; 2,969 |
-| Twice the default window | 2 | 0 | 0 |
-| Four times | 1 | 0 | 0 |
-
-- **Cause.** The window starts at 12.5 MB/s and grows only with acknowledgements, which arrive after the peak.
-- **Change.** A backlog of 250 KB of urgent datagrams gives them four times the default window for a second, unless the link has shrunk its window, has a long queue or loses packets. The default stays, because it also sets the size of every burst.
-- **Test.** `known_issue_a_peak_of_urgent_datagrams_waits_for_the_window_of_a_new_link` does not panic with the change.
+- **Cause.** A link's window starts at 12.5 MB/s and grows only with acknowledgements, which arrive after the peak.
+- **Fix.** A backlog of 250 KB of urgent datagrams gives them four times the default window for a second, unless the link has shrunk its window, has a long queue or loses packets. The default stays, because it also sets the size of every burst.
+- **Test.** `a_peak_of_urgent_datagrams_does_not_wait_for_the_window_of_a_new_link`. The tester's case lost no bid in three peaks.
 - **Cost.** A link that is slower than such a peak loses more of it for a round trip.
 
 ## A short queue at the interface
 
-`tests/known_issues/short-queue.toml`: seven validators with 200 Mbit/s and a queue of 64 KiB. With a queue of 100 ms no bid is late.
+`tests/peaks/short-queue.toml` has seven validators with 200 Mbit/s and a queue of 64 KiB. With a queue of 100 ms no bid was late. There were three causes:
 
-While it repeats its bids, a busy owner flushes 60 KB every 10 ms, which is 290 Mbit/s to six peers. Each link sends its copy within 4 ms, so the interface drops packets and then idles.
-Of that owner's 28 batches from 580 to 320 ms before the cutoff, none reached more than two of the six peers. From 210 ms on, each reached five or six.
+| Cause | Fix |
+| --- | --- |
+| When the bid slots open, an owner repeats 400 ms of bids on top of the new ones. That doubled its egress, from about 175 to 350 Mbit/s | A repeated bid is sent as a reference to the chunk that first carried it |
+| Every link sent its copy of a batch within 4 ms, so the interface dropped packets and then idled | One pacer for all links, which take turns over 9 ms |
+| The limits on repairs are sized for random loss: 128 open requests per stream, and 312 KB/s per distant peer | The first round of requests for a chunk of bids, and the owner's first answer to each peer, are not counted |
 
-| Variant, late accepted bids | 10,000 bids, seeds 2; 3 | 13,000 bids, seed 1 |
-| --- | --- | --- |
-| Before | 721; 33 | 2,860 |
-| No limits on the repairs of bids | 277; 182 | 1,452 |
-| Repetitions end 150 ms later | | 2,090 |
-| No paced repetitions | | 27 |
-| **Each link spreads a batch over 9 ms** | 0; 0 | 1,028 |
-| The same over 15, 20 or 25 ms | | 1,479; 1,649; 1,636 |
-| Over 9 ms, and no limits on the repairs of bids | 0; 0 | 87 |
+| Variant, with 13,000 bids and seed 1 | Late accepted bids |
+| --- | --- |
+| Before | 2,860 |
+| Each link spreads a batch over 9 ms | 998 |
+| That, and the owner's first answer is free | 1,085 |
+| That, and requests are free | 143 |
+| That, and repetitions wait once receipts show loss, for two different times | 130; 76 |
+| That, without any paced repetition | 0 |
+| **References, one pacer and free first repairs** | **0**, also in seeds 2 and 3 |
 
-- **Change.** Spreading over 9 ms, with which seeds 1 to 4 lose none of 10,000 bids.
-- **Cost.** The end of a bid batch of over 4 KiB arrives up to 9 ms later. Transfers on that link are spread with it.
-- **Still late with it.** `known_issue_repeated_bids_overflow_short_interface_queues`. Repetitions on top of new bids exceed the interface for 300 ms, and only a long queue absorbs that. The limits on repairs stay, because they bound what a Byzantine peer can request.
-  Without repetitions, a Byzantine leader could omit the bids. Untried: repetitions that yield once peers request repairs of bid chunks, and larger limits on those repairs within the owner's overdraft.
-- **Not confirmed on real processes.** On a saturated host the tester's case lost 28 to 52% of its bids with or without the change, against 3 to 5% on idle cores before it.
+- **Failed attempt.** Repetitions that yield to loss: the receipts showed it after 250 of their 350 ms. Without repetitions, a Byzantine leader could omit the bids.
+- **Why references are per chunk.** The chunks, their signatures and the batches stay as they were. A peer that lacks a source, or holds a relay's forgery of it, treats the chunk as lost, so the existing repair is the only fallback.
+- **A mistake on the way.** The pacer first forgot its schedule whenever its queues were empty. That passed in the simulator, which queues a whole batch at once, and paced nothing for a driver that polls after each frame.
+- **Tests.** `a_peak_of_bids_counts_behind_short_interface_queues`, `broadcasts_of_urgent_datagrams_fit_a_short_queue_of_the_interface` and `dissemination/tests/bids.rs`.
+- **On processes** the tester's case lost 2.7 to 33% before. It now lost none of 67,500 bids in twelve auctions, with queues of 32 to 128 KiB at 200 and 300 Mbit/s. One of those closes was `partial`.
+- **Cost.** The end of a batch of bids arrives up to 9 ms later. A peer that lacks a referenced chunk gets that batch a round trip later. A Byzantine peer can make an owner send it each chunk of bids twice. The peer protocol has a new message.
+
+**What remains.** Bids before the bid slots travel with the transfers, whose bursts still overflow such a queue and are repaired. If new bids alone take over 85% of the interface, some validators are unconfirmed although no bid is late.

@@ -502,19 +502,14 @@ impl BatchBuilder {
         self.sum_unflushed_bytes() >= self.get_max_batch_bytes()
     }
 
-    /// Moves transactions into the open batch as far as the bucket allows, and returns their bytes.
-    pub fn extend_open_batch(&mut self, now: MonotonicTime) -> Vec<u8> {
+    /// Moves transactions into the open batch as far as the bucket allows, and returns them.
+    pub fn extend_open_batch(&mut self, now: MonotonicTime) -> &[Transaction] {
         let limit_bytes =
             self.bucket.refill(now).regular.get_credit_bytes().min(self.get_max_batch_bytes());
         let previous_count = self.open_batch.transactions.len();
         let open_batch = std::mem::take(&mut self.open_batch);
         self.open_batch = self.fill_batch(open_batch, BatchContents::AllButDueBids, limit_bytes);
-        let mut bytes = Vec::new();
-        for transaction in self.open_batch.transactions.range(previous_count..) {
-            bytes.reserve(transaction.get_size_bytes());
-            borsh::to_writer(&mut bytes, transaction).expect("a Vec accepts all writes");
-        }
-        bytes
+        &self.open_batch.transactions.make_contiguous()[previous_count..]
     }
 
     /// Returns whether a batch ahead of the deadline leaves room in time votes for the regular ones.

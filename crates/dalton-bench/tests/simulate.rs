@@ -269,13 +269,11 @@ fn seed_replays_exactly_with_any_thread_count() {
     }
 }
 
-/// The interfaces carry this peak: with a queue of 100 ms, no bid is late.
+/// The new bids alone take up to all of an interface's rate.
 #[test]
-#[should_panic(expected = "accepted bids are late")]
-fn known_issue_repeated_bids_overflow_short_interface_queues() {
-    let scenario = read_scenario(Path::new("tests/known_issues/short-queue.toml"));
-    let late_count = simulate_seeds(&scenario, 1..2)[0].missed_accepted_bid_count;
-    assert!(late_count == 0, "{late_count} accepted bids are late");
+fn a_peak_of_bids_counts_behind_short_interface_queues() {
+    let scenario = read_scenario(Path::new("tests/peaks/short-queue.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 1..4), &[]);
 }
 
 #[test]

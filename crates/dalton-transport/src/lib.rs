@@ -17,6 +17,7 @@ mod black_hole;
 mod config;
 mod congestion;
 mod connection_id;
+mod interface_pacer;
 mod link;
 mod mirror;
 mod peer;

@@ -416,6 +416,10 @@ impl Link {
     }
 
     fn refill_pacer(&mut self, now: Instant) -> usize {
+        if let Some(session) = &self.sessions.current {
+            let queued_bytes = session.sender.get_queued_bytes(Priority::UrgentDatagram);
+            self.controller.lock().record_urgent_backlog(now, queued_bytes);
+        }
         let priority = self.find_sendable_priority().unwrap_or(match self.backlog {
             Backlog::Retransmissions => Priority::Bulk,
             _ => Priority::Datagram,

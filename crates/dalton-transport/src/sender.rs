@@ -34,6 +34,10 @@ const MAX_IMMEDIATE_FRAME_BYTES: usize = 16;
 /// Further ones are dropped until the link is polled, so that a peer cannot provoke a flood.
 const MAX_IMMEDIATE_FRAME_COUNT: usize = 16;
 
+pub(crate) fn is_immediate(priority: Priority, size_bytes: usize) -> bool {
+    priority == UrgentDatagram && size_bytes <= MAX_IMMEDIATE_FRAME_BYTES
+}
+
 /// The frames of one priority.
 #[derive(Default)]
 struct SendQueue {
@@ -104,7 +108,7 @@ impl Sender {
         priority: Priority,
         payload: Bytes,
     ) -> Result<(), EndReason> {
-        if priority == UrgentDatagram && payload.len() <= MAX_IMMEDIATE_FRAME_BYTES {
+        if is_immediate(priority, payload.len()) {
             let is_repeated = self.immediate_frames.back() == Some(&payload);
             let copy_count = if is_repeated { 0 } else { self.mirror.copy_count / 2 };
             self.immediate_frames.extend(std::iter::repeat_n(payload, 1 + copy_count));

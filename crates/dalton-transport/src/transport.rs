@@ -10,6 +10,7 @@ use dalton_types::{LinkStatus, MAX_VALIDATOR_COUNT, Priority, ValidatorIndex, Va
 use quinn_proto::DatagramEvent;
 
 use crate::connection_id::{DialId, IdGenerator, get_destination_id, has_long_header};
+use crate::interface_pacer::InterfacePacer;
 use crate::link::Link;
 use crate::peer::{Peer, SharedEndpoint};
 use crate::rate_limiter::RateLimiter;
@@ -39,6 +40,7 @@ pub struct Transport {
     farthest_first: (Vec<ValidatorIndex>, Instant),
     deadlines: Vec<Option<Instant>>,
     ordered_deadlines: BTreeSet<(Instant, ValidatorIndex)>,
+    interface_pacer: InterfacePacer,
     probe_limiter: RateLimiter,
     own_notices: RetirementNotices,
     /// The latest from each peer's address.
@@ -66,6 +68,7 @@ impl Transport {
             farthest_first: ((0..MAX_VALIDATOR_COUNT as u16).map(ValidatorIndex).collect(), now),
             deadlines: vec![None; MAX_VALIDATOR_COUNT],
             ordered_deadlines: BTreeSet::new(),
+            interface_pacer: InterfacePacer::new(now),
             probe_limiter: RateLimiter::new(now),
             own_notices: BTreeMap::new(),
             received_notices: BTreeMap::new(),
@@ -119,7 +122,11 @@ impl Transport {
         payload: Bytes,
     ) -> Result<(), FrameTooLarge> {
         check_frame_length(priority, payload.len())?;
-        if let Some(link) = self.update_link(peer) {
+        if self.interface_pacer.is_paced(peer, priority, payload.len()) {
+            if self.get_queued_bytes(peer, priority).is_some() {
+                self.interface_pacer.queue_frame(now, peer, priority, payload);
+            }
+        } else if let Some(link) = self.update_link(peer) {
             link.queue_frame(now, priority, payload);
             if priority == Priority::Control {
                 self.urgent_peers |= peer.into();
@@ -228,6 +235,14 @@ impl Transport {
     }
 
     pub fn poll_event(&mut self, now: Instant) -> Option<TransportEvent> {
+        let event = self.poll_peers(now)?;
+        if let TransportEvent::Disconnected(peer) = event {
+            self.interface_pacer.remove_peer(peer);
+        }
+        Some(event)
+    }
+
+    fn poll_peers(&mut self, now: Instant) -> Option<TransportEvent> {
         if let Some(event) = self.shared.events.pop_front() {
             return Some(event);
         }
@@ -250,6 +265,12 @@ impl Transport {
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         buffer.clear();
+        while let Some((peer, frames)) = self.interface_pacer.poll_turn(now, &self.farthest_first.0)
+        {
+            if let Some(link) = self.update_link(peer) {
+                frames.into_iter().for_each(|(priority, it)| link.queue_frame(now, priority, it));
+            }
+        }
         loop {
             let pass_peers =
                 *self.pass_peers.get_or_insert(self.changed_peers) & self.changed_peers;
@@ -280,9 +301,10 @@ impl Transport {
         }
     }
 
-    /// Returns when to call [`Self::handle_timeout`].
+    /// Returns when to call [`Self::handle_timeout`], and then [`Self::poll_transmit`].
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.ordered_deadlines.first().map(|(deadline, _)| *deadline)
+        let peer_deadline = self.ordered_deadlines.first().map(|(deadline, _)| *deadline);
+        peer_deadline.into_iter().chain(self.interface_pacer.get_deadline()).min()
     }
 
     /// Returns the status of each peer that has a session.

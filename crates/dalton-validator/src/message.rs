@@ -83,7 +83,9 @@ impl PeerMessage {
             Self::Consensus(
                 Message::Batch { .. }
                     | Message::FetchedBatch(_)
-                    | Message::Stream(StreamMessage::Chunk { .. })
+                    | Message::Stream(
+                        StreamMessage::Chunk { .. } | StreamMessage::CompressedChunk(_)
+                    )
             )
         )
     }

@@ -225,6 +225,7 @@ fn a_batch_starts_with_the_streamed_bytes_even_if_the_bucket_has_shrunk() {
         let mut fixture = Fixture::new();
         let admitted = fixture.fill_limit(0, Ordinary, None);
         let streamed = fixture.builder.extend_open_batch(MonotonicTime(0));
+        let streamed: Vec<u8> = streamed.iter().flat_map(dalton_types::encode).collect();
         let mut allowance = fixture.builder.allowance;
         allowance.rate.bucket_bytes = bucket_bytes;
         fixture.builder.set_allowance(MonotonicTime(0), allowance, NextCutoff::default());

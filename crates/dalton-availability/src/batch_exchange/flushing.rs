@@ -293,8 +293,14 @@ impl BatchExchange {
         let signature = env.identity.context.sign_message(env.identity.signer.as_ref(), &id);
         self.record_signed_id(env, SignedBatchId { id, signature });
         let verifiers = self.select_verifiers(env);
-        let flushed =
-            FlushedBatch { batch: &batch, signature, verifiers, kind: stream_kind, has_due_bids };
+        let flushed = FlushedBatch {
+            batch: &batch,
+            transactions: checked.transactions.as_deref().unwrap_or_default(),
+            signature,
+            verifiers,
+            kind: stream_kind,
+            has_due_bids,
+        };
         self.send_batch(env, flushed);
         env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));
         self.pool.insert_batch(batch, verifiers, env.now.monotonic).set_checked(checked);

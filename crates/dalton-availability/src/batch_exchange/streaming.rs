@@ -105,10 +105,10 @@ impl BatchExchange {
         while self.dissemination.get_config().stream_batches && env.can_close() {
             self.builder.window_bytes =
                 self.get_transfer_window_bytes(env).min(self.flow.get_request_spacing_bytes());
-            let bytes = self.builder.extend_open_batch(env.now.monotonic);
-            self.dissemination.append_payload(env, &bytes);
+            let transactions = self.builder.extend_open_batch(env.now.monotonic);
+            self.dissemination.append_transactions(env, transactions);
             self.flow.record_output(env, self.dissemination.take_output());
-            if bytes.is_empty() || self.builder.get_waiting_transfer_bytes() == 0 {
+            if transactions.is_empty() || self.builder.get_waiting_transfer_bytes() == 0 {
                 break;
             }
         }

@@ -10,7 +10,7 @@ use dalton_types::{
     ValidatorMask,
 };
 
-use super::{Receipt, ReceiptRequest};
+use super::{CompressedChunk, Receipt, ReceiptRequest};
 
 /// The encoded size of a peer message with an empty chunk that ends no batch.
 pub(super) const CHUNK_OVERHEAD_BYTES: usize = 100;
@@ -123,6 +123,8 @@ pub enum StreamMessage {
     AcceptedRelays(ValidatorMask),
     ReceiptRequest(ReceiptRequest),
     Receipt(Receipt),
+    /// From the chunk's owner, in place of [`Self::Chunk`].
+    CompressedChunk(Arc<CompressedChunk>),
 }
 
 impl StreamMessage {
@@ -131,6 +133,7 @@ impl StreamMessage {
             Self::AcceptedRelays(_) => Priority::Control,
             Self::LastChunk { is_reliable: true, .. } => Priority::Bulk,
             Self::Chunk { chunk, .. } | Self::ForwardedChunk(chunk) => chunk.id.get_priority(),
+            Self::CompressedChunk(compressed) => compressed.chunk.id.get_priority(),
             // It must not overtake the chunks that it announces.
             Self::LastChunk { id, .. } => id.get_priority(),
             Self::ReceiptRequest(_) => Priority::Datagram,

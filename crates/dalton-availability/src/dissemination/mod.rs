@@ -5,6 +5,7 @@
 //! signed, and a block's batches that never assemble are fetched whole.
 
 mod burst;
+mod compression;
 mod egress_limit;
 mod limits;
 mod message;
@@ -24,11 +25,13 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use dalton_types::{
-    LinkStatus, MAX_VALIDATOR_COUNT, MonotonicTime, SignedBatchId, ValidatorIndex, ValidatorMask,
+    LinkStatus, MAX_VALIDATOR_COUNT, MonotonicTime, SignedBatchId, Transaction, ValidatorIndex,
+    ValidatorMask,
 };
 use serde::{Deserialize, Serialize};
 
 use self::burst::BurstSize;
+pub use self::compression::CompressedChunk;
 use self::egress_limit::EgressLimit;
 use self::limits::PeerLimits;
 pub use self::message::{BatchEnd, Chunk, ChunkId, StreamKind, StreamMessage};
@@ -179,8 +182,18 @@ impl Dissemination {
         self.queue_delays.get(&peer).copied().unwrap_or_default()
     }
 
-    /// Adds `bytes` to the open batch of the regular stream, and sends a burst if it is full.
-    pub fn append_payload(&mut self, env: &mut Environment, bytes: &[u8]) {
+    /// Adds `transactions` to the open batch of the regular stream, and sends a burst if it is full.
+    pub fn append_transactions(&mut self, env: &mut Environment, transactions: &[Transaction]) {
+        let mut bytes = Vec::new();
+        for transaction in transactions {
+            bytes.reserve(transaction.get_size_bytes());
+            borsh::to_writer(&mut bytes, transaction).expect("a Vec accepts all writes");
+        }
+        self.sender.index_appended_bids(env, transactions);
+        self.append_payload(env, &bytes);
+    }
+
+    fn append_payload(&mut self, env: &mut Environment, bytes: &[u8]) {
         self.burst.record_payload(bytes.len());
         let min_count = self.config.burst_chunk_count.min(if self.has_bottleneck { 1 } else { 2 });
         let chunk_count = self.burst.get_chunk_count().max(min_count.into());
@@ -232,6 +245,15 @@ impl Dissemination {
                     self.events.push_back(StreamEvent::ChunkDiscarded { size_bytes });
                 }
             }
+            StreamMessage::CompressedChunk(compressed) => {
+                let discarded_bytes = match is_own(compressed.chunk.id) {
+                    true => self.accept_compressed_chunk(env, &compressed, received_at),
+                    false => Some(compressed.get_payload_bytes()),
+                };
+                self.events.extend(
+                    discarded_bytes.map(|size_bytes| StreamEvent::ChunkDiscarded { size_bytes }),
+                );
+            }
             StreamMessage::ForwardedChunk(chunk) => {
                 self.accept_chunk(env, sender, &chunk, received_at, sender == chunk.id.owner);
             }
@@ -276,6 +298,8 @@ impl Dissemination {
         let is_lagging = |&peer: &_| env.peers.get_status(peer).is_catching_up;
         self.sender.lagging_peers = env.peers.iter_reachable().filter(is_lagging).collect();
         self.store.handle_tick(env.now.monotonic, get_chunk_lifetime(env));
+        // The peers keep a chunk for twice as long.
+        self.sender.bid_index.remove_expired(env.now.monotonic, get_chunk_lifetime(env) / 2);
         let validators = &env.identity.context.validators;
         let rates = self.receive_rates.iter_mut().map(|it| it.get_bytes_per_s(env.now.monotonic));
         let median = validators.find_weighted_quantile(

@@ -16,7 +16,8 @@ use super::limits::MIN_CHARGE_BYTES;
 use super::message::MAX_PAYLOAD_BYTES;
 use super::store::{StoredChunk, Stream};
 use super::{
-    Chunk, ChunkId, Dissemination, StreamEvent, StreamMessage, get_chunk_lifetime, send_message,
+    Chunk, ChunkId, CompressedChunk, Dissemination, StreamEvent, StreamMessage, get_chunk_lifetime,
+    send_message,
 };
 use crate::Environment;
 use crate::batch_exchange::ReceivedBatch;
@@ -115,6 +116,27 @@ impl Dissemination {
         self.record_delivery(received_at, sender, id, true, is_answer);
         self.assemble_batch(env, id);
         true
+    }
+
+    /// Acts on a chunk from its owner, and starts its repair if it cannot be expanded. Unless the chunk
+    /// was stored, returns the bytes that were received or hashed in vain.
+    pub(super) fn accept_compressed_chunk(
+        &mut self,
+        env: &mut Environment,
+        compressed: &CompressedChunk,
+        received_at: MonotonicTime,
+    ) -> Option<usize> {
+        let (id, expanded) = (compressed.chunk.id, compressed.expand_chunk(&self.store));
+        let expanded_bytes = expanded.as_ref().map_or(0, |chunk| chunk.payload.len());
+        self.start_stream(env.now.monotonic, id);
+        match expanded.filter(|chunk| compressed.matches_digest(chunk)) {
+            Some(chunk) if self.accept_chunk(env, id.owner, &chunk, received_at, false) => {
+                return None;
+            }
+            Some(_) => {}
+            None => self.handle_last_chunk(env, id),
+        }
+        Some(expanded_bytes.max(compressed.get_payload_bytes()))
     }
 
     /// Call this when the owner itself names `id`. Only that can start a stream, so that no peer can

@@ -18,7 +18,7 @@ use super::message::MAX_REQUESTED_CHUNK_COUNT;
 use super::relay_selection::FAILURE_SCORE;
 use super::routing::rank_validators;
 use super::store::Repair;
-use super::{ChunkId, Dissemination, StreamMessage, send_message};
+use super::{ChunkId, Dissemination, StreamKind, StreamMessage, send_message};
 use crate::Environment;
 use crate::timing::{
     BACKLOGGED_LINK_DELAY, BUSY_QUEUE_DELAY, MAX_AWAITED_ROUND_TRIP, MAX_RELAY_LATENESS,
@@ -97,8 +97,17 @@ impl Dissemination {
             {
                 continue;
             }
+            // The overdraft bounds own bids, so a peer can at most double what it gets of them.
+            let is_free =
+                is_own && id.kind == StreamKind::Bids && !stored.served_at.contains_key(&sender);
             let (chunk, limits) = (Arc::clone(&stored.chunk), &mut self.limits[sender.to_usize()]);
-            if !limits.try_charge_repair(env.now.monotonic, capacity, is_near, chunk.payload.len())
+            if !is_free
+                && !limits.try_charge_repair(
+                    env.now.monotonic,
+                    capacity,
+                    is_near,
+                    chunk.payload.len(),
+                )
             {
                 return;
             }
@@ -168,7 +177,9 @@ impl Dissemination {
             && !self.verify_stored(env, ChunkId { sequence, ..id })
         {}
         let mut repair = *self.store.get_stream(id).missing.get(&id.sequence)?;
-        if !self.store.get_stream_mut(id).repair_budget.try_charge_request() {
+        // Bids pass no relay, so a gap in them is a loss. Their first round cannot wait for a budget.
+        let is_free = id.kind == StreamKind::Bids && repair.attempt_count < ROUND_ATTEMPT_COUNT;
+        if !is_free && !self.store.get_stream_mut(id).repair_budget.try_charge_request() {
             repair.next_attempt_at = env.now.monotonic + TICK_INTERVAL;
             self.queue_repair(id, repair);
             return None;

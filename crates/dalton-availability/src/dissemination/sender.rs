@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use dalton_types::replica::Timer;
-use dalton_types::{Batch, LinkStatus, MonotonicTime, Signature, SignedBatchId, ValidatorMask};
+use dalton_types::{
+    Batch, LinkStatus, MonotonicTime, Signature, SignedBatchId, Transaction, ValidatorMask,
+};
 
+use super::compression::{BidIndex, CompressedChunk, Match};
 use super::egress_limit::EgressLimit;
 use super::message::{BATCH_END_BYTES, CHUNK_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES};
 use super::rate::RateEstimate;
@@ -14,6 +17,7 @@ use super::{
     BatchEnd, Chunk, ChunkId, StreamKind, StreamMessage, get_chunk_lifetime, send_message,
 };
 use crate::Environment;
+use crate::batch_builder::MAX_BID_BURST_BYTES;
 use crate::flow_control::ChunkOutput;
 use crate::timing::{EARLY_LAST_CHUNK_DELAY, LAST_CHUNK_DELAY};
 
@@ -33,6 +37,7 @@ const SEQUENCES_PER_MILLISECOND: u64 = 1024;
 #[derive(Clone, Copy, Debug)]
 pub struct FlushedBatch<'a> {
     pub batch: &'a Arc<Batch>,
+    pub transactions: &'a [Transaction],
     pub signature: Signature,
     pub verifiers: ValidatorMask,
     pub kind: StreamKind,
@@ -47,6 +52,14 @@ struct OutgoingStream {
     announcement_deadlines: [Option<MonotonicTime>; 2],
 }
 
+impl OutgoingStream {
+    /// Returns the sequence number of the next chunk. The first call fixes that of the first one.
+    fn reserve_next_sequence(&mut self, env: &Environment) -> u64 {
+        let first_sequence = env.now.to_timestamp().0 * SEQUENCES_PER_MILLISECOND;
+        *self.last_sequence.get_or_insert(first_sequence.saturating_sub(1)) + 1
+    }
+}
+
 /// What has been sent of a batch that has not ended.
 #[derive(Debug, Default)]
 struct OpenBatch {
@@ -56,6 +69,8 @@ struct OpenBatch {
     first_sent_at: Option<MonotonicTime>,
     is_relayed: bool,
     is_urgent: bool,
+    /// The repeated bids that may be sent as references.
+    matches: Vec<Match>,
 }
 
 #[derive(Debug)]
@@ -70,6 +85,7 @@ pub(super) struct ChunkSender {
     streams: [OutgoingStream; 2],
     /// Of the regular stream. A batch of bids is sent at once.
     open_batch: OpenBatch,
+    pub bid_index: BidIndex,
     /// Of own chunks, each counted once.
     rate: RateEstimate,
     /// The median over the stake of all owners' rates.
@@ -88,6 +104,7 @@ impl ChunkSender {
             payload_bytes: MIN_DATAGRAM_BYTES - CHUNK_OVERHEAD_BYTES,
             streams: Default::default(),
             open_batch: OpenBatch::default(),
+            bid_index: BidIndex::default(),
             rate: RateEstimate::default(),
             median_bytes_per_s: 0,
             output: ChunkOutput::default(),
@@ -103,6 +120,29 @@ impl ChunkSender {
 
     pub fn is_open_batch_relayed(&self) -> bool {
         self.open_batch.is_relayed
+    }
+
+    /// Call this before the encoding of `transactions` is appended.
+    pub fn index_appended_bids(&mut self, env: &Environment, transactions: &[Transaction]) {
+        let unsent_bytes = self.open_batch.unsent.len();
+        self.index_bids(env, transactions, |offset_bytes| Some(unsent_bytes + offset_bytes));
+    }
+
+    /// `convert_offset` returns the offset of a bid from the start of the next regular chunk, unless it
+    /// precedes that.
+    fn index_bids(
+        &mut self,
+        env: &Environment,
+        transactions: &[Transaction],
+        convert_offset: impl Fn(usize) -> Option<usize>,
+    ) {
+        let (stream, chunk_bytes) =
+            (&mut self.streams[StreamKind::Regular as usize], self.payload_bytes);
+        self.bid_index.record_bids(env.now.monotonic, transactions, |offset_bytes| {
+            let offset_bytes = convert_offset(offset_bytes)?;
+            let sequence = stream.reserve_next_sequence(env) + (offset_bytes / chunk_bytes) as u64;
+            Some((sequence, offset_bytes % chunk_bytes))
+        });
     }
 
     pub fn append_payload(
@@ -129,7 +169,8 @@ impl ChunkSender {
         flushed: FlushedBatch,
         is_loss_likely: bool,
     ) {
-        let FlushedBatch { batch, signature, verifiers, kind, has_due_bids } = flushed;
+        let FlushedBatch { batch, transactions, signature, verifiers, kind, has_due_bids } =
+            flushed;
         let now = env.now.monotonic;
         // The builder may have cut the batch short, and the peers drop the chunks of an old one.
         let is_usable = |open: &OpenBatch| {
@@ -141,6 +182,13 @@ impl ChunkSender {
         self.output.released_bytes += BATCH_OVERHEAD_BYTES
             + batch.payload.len().saturating_sub(open.sent_bytes + open.unsent.len()) as u64;
         (open.unsent, open.is_urgent) = (batch.payload[open.sent_bytes..].to_vec(), has_due_bids);
+        if kind == StreamKind::Regular {
+            self.index_bids(env, transactions, |offset| offset.checked_sub(open.sent_bytes));
+        } else if batch.payload.len() as u64 >= MAX_BID_BURST_BYTES {
+            // Fewer bids cost the links little, and so need not depend on an earlier chunk.
+            let source = (&*store, env.identity.index);
+            open.matches = self.bid_index.list_matches(now, source, transactions, &batch.payload);
+        }
         self.send_full_chunks(env, store, kind, &mut open);
         let mut tail = std::mem::take(&mut open.unsent);
         if tail.len() + BATCH_END_BYTES > self.payload_bytes {
@@ -214,21 +262,26 @@ impl ChunkSender {
         let uses_relays = !open.is_urgent
             && (is_heavy || self.egress_budget_bytes_per_s == 0)
             && affordable_count < recipients.get_count();
+        let start_bytes = open.sent_bytes;
         open.sent_bytes += payload.len();
-        self.output.sent_bytes += payload.len() as u64;
-        self.output.direct_chunk_count += usize::from(!uses_relays);
         open.chunk_count += 1;
         open.first_sent_at.get_or_insert(env.now.monotonic);
         open.is_relayed |= uses_relays;
 
         let stream = &mut self.streams[kind as usize];
-        let first_sequence = env.now.to_timestamp().0 * SEQUENCES_PER_MILLISECOND;
-        let sequence = stream.last_sequence.map_or(first_sequence, |last| last + 1);
+        let sequence = stream.reserve_next_sequence(env);
         *stream = OutgoingStream { last_sequence: Some(sequence), ..OutgoingStream::default() };
         let id = ChunkId { owner: env.identity.index, kind, sequence };
         let mut chunk = Chunk { id, uses_relays, end, payload, signature: Signature::ZERO };
         chunk.sign_content(&env.identity.context, env.identity.signer.as_ref());
+        let compressed =
+            CompressedChunk::compress_chunk(&chunk, start_bytes, &open.matches).map(Arc::new);
         let chunk = Arc::new(chunk);
+        let sent_bytes =
+            compressed.as_ref().map_or(chunk.payload.len(), |it| it.get_payload_bytes());
+        self.output.sent_bytes += sent_bytes as u64;
+        self.output.released_bytes -= (chunk.payload.len() - sent_bytes) as u64;
+        self.output.direct_chunk_count += usize::from(!uses_relays && compressed.is_none());
 
         // The end goes directly, so that every peer learns what it lacks whatever its relays do.
         let routes = if uses_relays && end.is_none() {
@@ -240,14 +293,17 @@ impl ChunkSender {
         if is_heavy {
             self.egress_limit.charge_chunk(
                 env.now.monotonic,
-                chunk.payload.len(),
+                sent_bytes,
                 routes.len(),
                 end.is_some(),
             );
         }
         for Route { recipient, relay_targets } in routes {
-            let chunk = Arc::clone(&chunk);
-            send_message(env, recipient, StreamMessage::Chunk { chunk, relay_targets });
+            let message = match compressed.clone() {
+                Some(compressed) => StreamMessage::CompressedChunk(compressed),
+                None => StreamMessage::Chunk { chunk: Arc::clone(&chunk), relay_targets },
+            };
+            send_message(env, recipient, message);
         }
         store.insert_own_chunk(env.now.monotonic, chunk);
     }

@@ -24,7 +24,7 @@ use self::delivery::DeliveryMeter;
 use self::observer::Observer;
 pub(crate) use self::observer::ObserverFactory;
 use self::round_trip::RoundTripFilter;
-use self::window::{EMPTY_QUEUE_DELAY, PathSample, Window, WindowSettings};
+use self::window::{EMPTY_QUEUE_DELAY, MAX_WINDOW_BYTES, PathSample, Window, WindowSettings};
 use crate::black_hole::BlackHoleDetector;
 use crate::config::MIN_PACKET_BYTES;
 
@@ -54,6 +54,12 @@ const MIN_OVERFLOWING_BYTES_PER_S: f64 = 8e3;
 const MIN_RATE_DELAY: Duration = Duration::from_secs(1);
 /// What `Control` may send beyond the window of `Datagram`.
 const MAX_CONTROL_ALLOWANCE_BYTES: f64 = 16e3;
+
+/// A peak of bids ends before acknowledgements could enlarge the window. So after a backlog of this
+/// size, which is 20 ms at the default rate, `UrgentDatagram` gets a multiple of the default window.
+const MIN_PEAK_BACKLOG_BYTES: usize = 250_000;
+const PEAK_WINDOW_FACTOR: f64 = 4.0;
+const PEAK_DURATION: Duration = Duration::from_secs(1);
 
 const LONG_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// The delayed acknowledgements after a stall of the peer all arrive within this time.
@@ -93,6 +99,8 @@ pub(crate) struct CongestionController {
     own_queue_since: Option<Instant>,
     last_loss_at: Option<Instant>,
     last_overflow_at: Option<Instant>,
+    /// When `UrgentDatagram` last had [`MIN_PEAK_BACKLOG_BYTES`].
+    last_peak_at: Option<Instant>,
     /// Packets sent earlier say nothing about the present path.
     last_outage_at: Option<Instant>,
     has_new_ack: bool,
@@ -120,6 +128,7 @@ impl CongestionController {
             own_queue_since: None,
             last_loss_at: None,
             last_overflow_at: None,
+            last_peak_at: None,
             last_outage_at: None,
             has_new_ack: false,
             acked_until: now,
@@ -177,6 +186,12 @@ impl CongestionController {
         match priority {
             Priority::Bulk => self.bulk_window.limited_at = Some(now),
             _ => self.live_window.limited_at = Some(now),
+        }
+    }
+
+    pub fn record_urgent_backlog(&mut self, now: Instant, queued_bytes: usize) {
+        if queued_bytes >= MIN_PEAK_BACKLOG_BYTES {
+            self.last_peak_at = Some(now);
         }
     }
 
@@ -299,14 +314,27 @@ impl CongestionController {
         (self.round_trip.base + queue_delay + Duration::from_millis(5)).as_secs_f64()
     }
 
+    /// Returns zero without a peak, or with any sign of congestion.
+    fn get_peak_window_bytes(&self) -> f64 {
+        let (now, default_bytes) = (self.acked_until, self.live_window.default_bytes);
+        let is_granted = is_within(self.last_peak_at, now, PEAK_DURATION)
+            && self.live_window.size_bytes >= default_bytes
+            && self.long_queue_since.is_none()
+            && !is_within(self.last_overflow_at, now, LOSS_MEMORY)
+            && self.delivery.get_current_loss_fraction() <= HEAVY_LOSS_FRACTION / 2.0;
+        if is_granted { MAX_WINDOW_BYTES.min(PEAK_WINDOW_FACTOR * default_bytes) } else { 0.0 }
+    }
+
     /// A more urgent priority has a larger window, so a less urgent one cannot fill it.
     fn get_window_bytes(&self, priority: Priority) -> f64 {
         let datagram_bytes = self.live_window.size_bytes.max(1.1 * self.bulk_window.size_bytes);
+        let urgent_bytes = datagram_bytes.max(self.get_peak_window_bytes());
         match priority {
             Priority::Bulk => self.bulk_window.size_bytes,
-            Priority::Datagram | Priority::UrgentDatagram => datagram_bytes,
+            Priority::Datagram => datagram_bytes,
+            Priority::UrgentDatagram => urgent_bytes,
             Priority::Control => {
-                datagram_bytes
+                urgent_bytes
                     + MAX_CONTROL_ALLOWANCE_BYTES
                         .min(datagram_bytes / 8.0 + f64::from(MIN_PACKET_BYTES))
             }

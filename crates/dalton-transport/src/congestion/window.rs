@@ -6,7 +6,7 @@ use crate::config::MIN_PACKET_BYTES;
 use crate::link::{ACK_DELAY, MAX_UNACKED_BYTES};
 
 const PACKET_BYTES: f64 = MIN_PACKET_BYTES as f64;
-const MAX_WINDOW_BYTES: f64 = 16e6;
+pub(super) const MAX_WINDOW_BYTES: f64 = 16e6;
 /// Covers the heaviest owner, and the fetches that faulty owners can force at a cutoff.
 const DEFAULT_BYTES_PER_S: f64 = 12.5e6;
 /// A target includes the transmission of one packet, up to this total.
@@ -66,7 +66,7 @@ impl PathSample {
 pub(super) struct Window {
     settings: WindowSettings,
     pub size_bytes: f64,
-    default_bytes: f64,
+    pub default_bytes: f64,
     /// When it last held data back.
     pub limited_at: Option<Instant>,
     /// For how long it has held data back although the path had no queue.

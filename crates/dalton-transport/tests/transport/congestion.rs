@@ -359,8 +359,7 @@ fn few_control_frames_wait_for_a_retransmission_if_half_of_the_packets_are_lost(
 }
 
 #[test]
-#[should_panic(expected = "the peak waited")]
-fn known_issue_a_peak_of_urgent_datagrams_waits_for_the_window_of_a_new_link() {
+fn a_peak_of_urgent_datagrams_does_not_wait_for_the_window_of_a_new_link() {
     let mut mesh = Mesh::connect(2, 150);
     let start = mesh.now;
     // 30 MB/s, in bursts at the interval of the bid slots.
@@ -373,4 +372,22 @@ fn known_issue_a_peak_of_urgent_datagrams_waits_for_the_window_of_a_new_link() {
     let latencies_ms = mesh.list_latencies_ms(UrgentDatagram, start);
     let (count, max_ms) = (latencies_ms.len(), get_percentile(&latencies_ms, 100.0));
     assert!(count == 12_000 && max_ms <= 175, "the peak waited: count={count}, max_ms={max_ms}");
+}
+
+#[test]
+fn broadcasts_of_urgent_datagrams_fit_a_short_queue_of_the_interface() {
+    let mut mesh = Mesh::connect(7, 30);
+    mesh.nodes[0].uplink_mbit_per_s = Some(200.0);
+    mesh.nodes[0].uplink.max_queue_delay = from_ms(2);
+    let start = mesh.now;
+    // About 70% of the uplink, in bursts at the interval of the bid slots.
+    mesh.run_steps(500, |mesh, time_ms| {
+        for _ in 0..22 * u64::from(time_ms.is_multiple_of(10)) {
+            (1..7).for_each(|peer| mesh.send_frame(0, peer, UrgentDatagram, CHUNK_BYTES));
+        }
+    });
+    mesh.run_for(from_ms(1000));
+    let latencies_ms = mesh.list_latencies_ms(UrgentDatagram, start);
+    assert_eq!(latencies_ms.len(), 50 * 22 * 6);
+    assert!(get_percentile(&latencies_ms, 100.0) <= 30 + 10, "{:?}", latencies_ms.last());
 }

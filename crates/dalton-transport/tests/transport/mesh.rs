@@ -61,7 +61,7 @@ pub struct Node {
     pub transport: Option<Transport>,
     /// The outgoing directions.
     links: Links,
-    uplink: Bottleneck,
+    pub uplink: Bottleneck,
     pub uplink_mbit_per_s: Option<f64>,
     pub sessions: BTreeMap<usize, Session>,
     pub session_count: u32,

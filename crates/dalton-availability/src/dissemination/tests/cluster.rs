@@ -148,12 +148,23 @@ impl Cluster {
     }
 
     pub fn end_batch(&mut self, batch: &Arc<Batch>, kind: StreamKind) {
+        self.end_batch_of(batch, &[], kind);
+    }
+
+    pub fn end_batch_of(
+        &mut self,
+        batch: &Arc<Batch>,
+        transactions: &[Transaction],
+        kind: StreamKind,
+    ) {
         let (signature, verifiers) =
             (self.keys.sign_batch_id(batch.id).signature, ValidatorMask::EMPTY);
         let has_due_bids = kind == StreamKind::Bids;
         let Node { env, dissemination, .. } = &mut self.nodes[OWNER];
-        dissemination
-            .end_batch(env, FlushedBatch { batch, signature, verifiers, kind, has_due_bids });
+        dissemination.end_batch(
+            env,
+            FlushedBatch { batch, transactions, signature, verifiers, kind, has_due_bids },
+        );
     }
 
     pub fn stream_batch(&mut self, size_bytes: usize) -> Arc<Batch> {

@@ -1,3 +1,4 @@
+mod bids;
 mod byzantine;
 mod cluster;
 

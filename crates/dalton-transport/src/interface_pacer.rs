@@ -1,0 +1,106 @@
+//! Pacing a broadcast of urgent datagrams over all links together.
+//!
+//! Every link gets a batch of bids at the same moment. Their bursts together would overflow a short
+//! queue of the interface, which would then idle until the next batch. So the links take turns, at the
+//! rate that sends the backlog before the next batch.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use dalton_types::{Priority, ValidatorIndex, ValidatorMask};
+
+/// The time in which a backlog is sent. It is just under the spacing of the bid slots.
+const MAX_DELAY: Duration = Duration::from_millis(9);
+/// A smaller urgent frame is no full chunk. It waits only behind other frames for its peer.
+const MIN_PACED_FRAME_BYTES: usize = 1000;
+/// A turn ends with the frame that reaches this size. Packets that leave together cost less CPU time.
+const TURN_BYTES: usize = 12 << 10;
+/// A small backlog is sent sooner.
+const MIN_BYTES_PER_S: f64 = 4e6;
+
+type Frames = VecDeque<(Priority, Bytes)>;
+
+pub(crate) struct InterfacePacer {
+    /// No queue is empty.
+    queues: BTreeMap<ValidatorIndex, Frames>,
+    /// The peers that have had their turn in the current round.
+    served_peers: ValidatorMask,
+    queued_bytes: usize,
+    /// It only rises until the last turn has ended.
+    bytes_per_s: f64,
+    next_turn_at: Instant,
+}
+
+impl InterfacePacer {
+    pub fn new(now: Instant) -> Self {
+        let (queues, served_peers) = Default::default();
+        Self {
+            queues,
+            served_peers,
+            queued_bytes: 0,
+            bytes_per_s: MIN_BYTES_PER_S,
+            next_turn_at: now,
+        }
+    }
+
+    /// Returns whether a frame has to pass [`Self::queue_frame`].
+    pub fn is_paced(&self, peer: ValidatorIndex, priority: Priority, size_bytes: usize) -> bool {
+        (priority == Priority::UrgentDatagram && size_bytes >= MIN_PACED_FRAME_BYTES)
+            || (!priority.is_reliable()
+                && !crate::sender::is_immediate(priority, size_bytes)
+                && self.queues.contains_key(&peer))
+    }
+
+    pub fn queue_frame(
+        &mut self,
+        now: Instant,
+        peer: ValidatorIndex,
+        priority: Priority,
+        payload: Bytes,
+    ) {
+        if self.queues.is_empty() && self.next_turn_at <= now {
+            self.served_peers = ValidatorMask::EMPTY;
+            (self.bytes_per_s, self.next_turn_at) = (MIN_BYTES_PER_S, now);
+        }
+        self.queued_bytes += payload.len();
+        self.bytes_per_s = self.bytes_per_s.max(self.queued_bytes as f64 / MAX_DELAY.as_secs_f64());
+        self.queues.entry(peer).or_default().push_back((priority, payload));
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        (!self.queues.is_empty()).then_some(self.next_turn_at)
+    }
+
+    /// Returns the frames of the next turn, if it is due. Each round follows `order`, which has every peer.
+    pub fn poll_turn(
+        &mut self,
+        now: Instant,
+        order: &[ValidatorIndex],
+    ) -> Option<(ValidatorIndex, Frames)> {
+        self.get_deadline().filter(|&deadline| deadline <= now)?;
+        let waiting_peers: ValidatorMask = self.queues.keys().copied().collect();
+        if (waiting_peers - self.served_peers).is_empty() {
+            self.served_peers = ValidatorMask::EMPTY;
+        }
+        let peer = *order.iter().find(|&&it| (waiting_peers - self.served_peers).contains(it))?;
+        self.served_peers |= peer.into();
+        let (mut rest, mut frames, mut size_bytes) = (self.queues.remove(&peer)?, Frames::new(), 0);
+        while let Some(frame) = rest.pop_front_if(|_| size_bytes < TURN_BYTES) {
+            size_bytes += frame.1.len();
+            frames.push_back(frame);
+        }
+        if !rest.is_empty() {
+            self.queues.insert(peer, rest);
+        }
+        self.queued_bytes -= size_bytes;
+        self.next_turn_at += Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_s);
+        Some((peer, frames))
+    }
+
+    /// Drops the frames for `peer`, whose session has changed.
+    pub fn remove_peer(&mut self, peer: ValidatorIndex) {
+        let frames = self.queues.remove(&peer).unwrap_or_default();
+        self.queued_bytes -= frames.iter().map(|frame| frame.1.len()).sum::<usize>();
+    }
+}
