@@ -18,7 +18,7 @@ mod reporter;
 mod tests;
 mod vote_store;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dalton_types::replica::schedule::iter_cutoff_closes;
@@ -122,6 +122,8 @@ struct PendingClose {
 pub struct CutoffCertifier {
     closes: BTreeMap<Timestamp, PendingClose>,
     cursor: CloseCursor,
+    /// The uncommitted closes with an own cutoff vote. A second one would be an equivocation.
+    voted_closes: BTreeSet<Timestamp>,
 }
 
 /// How far the closes after one committed block are listed. Only a commit changes the cutoffs, and
@@ -144,10 +146,17 @@ impl CutoffCertifier {
         let cursor = &mut self.cursor;
         if cursor.committed_time_ms != committed_time_ms {
             self.closes = self.closes.split_off(&committed_time_ms.add_ms(1));
+            self.voted_closes = self.voted_closes.split_off(&committed_time_ms.add_ms(1));
             *cursor =
                 CloseCursor { committed_time_ms, after_ms: committed_time_ms, close_count: 0 };
         }
         let last_ms = now_ms.add_ms(MAX_CUTOFF_VOTE_LEAD_MS);
+        if self.closes.last_key_value().is_some_and(|(&close_ms, _)| close_ms > last_ms) {
+            // The clock has stepped back. These votes list no bid that follows, so they must not
+            // close an auction.
+            self.closes.retain(|&close_ms, _| close_ms <= last_ms);
+            (cursor.after_ms, cursor.close_count) = (committed_time_ms, 0);
+        }
         let closes = iter_cutoff_closes(cursor.after_ms, last_ms, find_next_cutoff);
         for close_ms in closes.take(MAX_PENDING_CLOSE_COUNT - cursor.close_count) {
             cursor.after_ms = close_ms;
@@ -189,6 +198,7 @@ impl CutoffCertifier {
         if let Some(close) = self.closes.get_mut(&close_ms)
             && reading.is_cutoff_vote(close_ms)
             && close.store.get_vote(*index).is_none()
+            && self.voted_closes.insert(close_ms)
         {
             let vote = CompactVote::sign(chain, signer.as_ref(), reading, batches, bid_statement);
             context.broadcast_message(close_ms, CutoffMessage::Vote(vote.clone()));
@@ -197,8 +207,8 @@ impl CutoffCertifier {
         }
     }
 
-    pub fn has_vote(&self, close_ms: Timestamp, voter: ValidatorIndex) -> bool {
-        self.closes.get(&close_ms).is_some_and(|close| close.store.get_vote(voter).is_some())
+    pub fn has_own_vote(&self, close_ms: Timestamp) -> bool {
+        self.voted_closes.contains(&close_ms)
     }
 
     pub fn handle_message(

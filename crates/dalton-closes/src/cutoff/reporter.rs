@@ -47,7 +47,9 @@ impl Reporter {
         voter: ValidatorIndex,
     ) -> Option<CutoffMessage> {
         let mut slots = store.list_unknown_slots(voter, get_awaited_limit(context));
-        let is_awaited = !slots.is_empty();
+        let conflicting_slots =
+            store.list_conflicting_slots(voter, list_awaited_owners(context, store));
+        let is_awaited = !slots.is_empty() || !conflicting_slots.is_empty();
         let all_slots = store.list_unknown_slots(voter, MAX_LISTED_BATCHES_PER_OWNER);
         let id_count = self.unawaited_id_count + all_slots.len() - slots.len();
         // A voter that hides its own batches would only use up the budget.
@@ -55,6 +57,7 @@ impl Reporter {
         if id_count <= MAX_UNAWAITED_ID_COUNT && own_count <= MAX_AWAITED_IDS_PER_LIST {
             (slots, self.unawaited_id_count) = (all_slots, id_count);
         }
+        slots.extend(conflicting_slots);
         if slots.is_empty() {
             return None;
         }
@@ -135,8 +138,11 @@ impl Reporter {
         } else {
             (!has_quorum || validators.sum_stake(awaited) > Stake(0)).then_some(timeout_at)
         };
-        let limit = get_awaited_limit(context);
-        self.id_deadlines.retain(|&voter, _| !store.list_unknown_slots(voter, limit).is_empty());
+        let (limit, owners) = (get_awaited_limit(context), list_awaited_owners(context, store));
+        self.id_deadlines.retain(|&voter, _| {
+            !store.list_unknown_slots(voter, limit).is_empty()
+                || !store.list_conflicting_slots(voter, owners).is_empty()
+        });
         let id_deadline = self.id_deadlines.values().max().map(|&at| latest_at.min(at));
         vote_deadline.max(id_deadline)
     }
@@ -145,4 +151,12 @@ impl Reporter {
 /// The leader awaits all ids, because an omitted list can make the close `degraded`.
 fn get_awaited_limit(context: &CutoffContext<'_>) -> usize {
     if context.is_leader() { MAX_LISTED_BATCHES_PER_OWNER } else { MAX_AWAITED_IDS_PER_LIST }
+}
+
+/// Returns the owners for whose conflicting lists the leader awaits the ids, which may prove an equivocation.
+fn list_awaited_owners(context: &CutoffContext<'_>, store: &VoteStore) -> ValidatorMask {
+    match context.is_leader() {
+        true => store.list_degrading_owners(&context.env.identity.context.validators),
+        false => ValidatorMask::EMPTY,
+    }
 }

@@ -321,6 +321,28 @@ fn invented_and_equivocated_ids_stay_out_of_the_certificate() {
 }
 
 #[test]
+fn an_owner_that_signs_two_batches_for_a_slot_does_not_degrade_the_close_of_an_honest_leader() {
+    let mut cluster = Cluster::new();
+    let bid = cluster.give_batch(0..5, create_id(1, 0, 1));
+    cluster.give_batch(0..3, create_id(5, 0, 1));
+    cluster.give_batch(3..5, create_id(5, 0, 2));
+    cluster.cast_votes(0..5);
+    // With those of validators 0 to 2, these reports are a quorum that cites no conflicting list.
+    for validator in BYZANTINE {
+        let citations = Citations::default();
+        let configuration_number = cluster.chain.context.configuration_number;
+        let content =
+            CutoffReportContent { configuration_number, close_ms: CLOSE_MS, citations: &citations };
+        let key = &cluster.chain.validator_keys[usize::from(validator)];
+        let signature = cluster.chain.context.sign_message(key, &content);
+        let report = CutoffReport { validator: ValidatorIndex(validator), citations, signature };
+        cluster.deliver_message(validator, 0, CutoffMessage::Report(report));
+    }
+    let certificate = cluster.run_exchange(600).unwrap();
+    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Partial, vec![bid]));
+}
+
+#[test]
 fn two_votes_of_one_validator_do_not_block_the_certificate() {
     let mut cluster = Cluster::new();
     let bid = cluster.give_batch(0..5, create_id(1, 0, 1));
@@ -423,6 +445,20 @@ fn a_stalled_validator_handles_its_queued_votes_before_it_reports() {
 fn reports_are_signed_again_in_a_new_configuration() {
     let mut cluster = Cluster::new();
     let bid = cluster.give_batch(0..5, create_id(1, 0, 1));
+    assert_eq!(rotate_key_after_close(cluster), (CloseStatus::Partial, vec![bid]));
+}
+
+#[test]
+#[should_panic(expected = "the close is Degraded")]
+fn known_issue_a_key_rotation_after_a_close_degrades_it_if_the_old_key_signed_a_listed_batch() {
+    let mut cluster = Cluster::new();
+    cluster.give_batch(0..5, create_id(5, 0, 1));
+    let (status, _) = rotate_key_after_close(cluster);
+    assert!(status == CloseStatus::Partial, "the close is {status:?}");
+}
+
+/// Replaces the key of validator 5 between the votes and the block.
+fn rotate_key_after_close(mut cluster: Cluster) -> (CloseStatus, Vec<BatchId>) {
     cluster.cast_votes(0..5);
     cluster.send_byzantine_vote(5, 1, &[]);
     let outdated = cluster.run_exchange(250).unwrap();
@@ -433,12 +469,35 @@ fn reports_are_signed_again_in_a_new_configuration() {
     let update = ConfigurationUpdate { configuration_hash: previous.configuration_hash, changes };
     let next = Arc::new(previous.apply_update(&update).unwrap());
     assert!(outdated.verify(&next).is_err());
-    for Node { env, certifier, .. } in &mut cluster.nodes {
+    for Node { env, certifier, batches, .. } in &mut cluster.nodes {
+        // No validator can show a signature of these ids by the new key.
+        batches.retain(|id| id.owner != ValidatorIndex(5));
         certifier.change_configuration(&previous, &next);
         env.set_context(Arc::clone(&next));
     }
     let certificate = cluster.run_exchange(300).unwrap();
-    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Partial, vec![bid]));
+    cluster.derive_close(certificate)
+}
+
+#[test]
+fn votes_from_before_a_backward_step_of_the_clocks_close_no_auction_and_are_not_signed_again() {
+    let mut cluster = Cluster::new();
+    cluster.cast_votes(0..3);
+    assert_eq!(cluster.run_exchange(0), None);
+    let earlier_ms = CLOSE_MS.subtract_ms(5000);
+    for index in 0..HONEST_COUNT {
+        let node = &mut cluster.nodes[usize::from(index)];
+        node.env.now.corrected = CorrectedTime::from_timestamp(earlier_ms);
+        node.handled_close_ms = GENESIS_TIME_MS;
+        cluster.call_certifier(index, CutoffCertifier::advance_closes);
+        let node = &mut cluster.nodes[usize::from(index)];
+        assert_eq!(node.certifier.has_own_vote(CLOSE_MS), index < 3);
+        node.env.now = get_time(0);
+    }
+    cluster.give_batch(0..5, create_id(4, 0, 1));
+    cluster.cast_votes(0..5);
+    let certificate = cluster.run_exchange(600).unwrap();
+    assert_eq!(cluster.derive_close(certificate).0, CloseStatus::Missed);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::collections::btree_map::Entry;
 use dalton_types::{
     BatchId, ChainContext, Citations, CutoffCertificate, CutoffEquivocation, CutoffReport,
     ListDigest, SignedBatchId, TimeVote, TimeVoteSet, Timestamp, UncitedLists, ValidatorIndex,
-    ValidatorMask,
+    ValidatorMask, ValidatorSet,
 };
 
 use super::message::{CompactList, CompactVote, CutoffAnswer, Slot, find_slot};
@@ -194,6 +194,38 @@ impl VoteStore {
         let lists = self.votes.get(&voter).into_iter().flat_map(|stored| &stored.unresolved_lists);
         let slots = lists.map(|list| &list.unknown_slots).filter(|slots| slots.len() <= max_count);
         slots.flatten().copied().collect()
+    }
+
+    /// Returns the slots of `voter`'s lists of `owners` whose known ids do not give their digests. If the
+    /// voter is honest, its ids prove that the owner equivocated.
+    pub fn list_conflicting_slots(
+        &self,
+        voter: ValidatorIndex,
+        owners: ValidatorMask,
+    ) -> Vec<Slot> {
+        let Some(StoredVote { vote, unresolved_lists }) = self.votes.get(&voter) else {
+            return Vec::new();
+        };
+        let conflicting = unresolved_lists.iter().filter(|list| list.unknown_slots.is_empty());
+        (conflicting.map(|list| &vote.lists[list.list_index]))
+            .filter(|list| owners.contains(list.digest.owner))
+            .flat_map(CompactList::iter_slots)
+            .collect()
+    }
+
+    /// Returns the owners whose unresolved lists would make a certificate of this store `degraded`.
+    pub fn list_degrading_owners(&self, validators: &ValidatorSet) -> ValidatorMask {
+        let citations = self.create_citations();
+        let is_degrading = |&owner: &ValidatorIndex| {
+            let voters = citations.voters.iter_indexes();
+            let voters =
+                voters.filter(|&voter| !citations.get_uncited_owners(voter).contains(owner));
+            !self.equivocations.contains_key(&owner)
+                && validators.sum_stake(voters).0 <= 2 * validators.get_max_faulty_stake().0
+        };
+        let owners =
+            citations.uncited_lists.iter().fold(ValidatorMask::EMPTY, |all, it| all | it.owners);
+        owners.iter_indexes().filter(is_degrading).collect()
     }
 
     /// Returns every vote with only those known ids that `is_selected` accepts, so no signature is valid.

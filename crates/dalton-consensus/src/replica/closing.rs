@@ -34,8 +34,7 @@ impl<A: Application> Replica<A> {
     /// `cutoff_ms`. That vote stays valid, and states that it lists every timely bid.
     pub fn has_premature_cutoff_vote(&self, cutoff_ms: Timestamp) -> bool {
         let close_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
-        self.time_voter.get_handled_close() < close_ms
-            && self.cutoffs.has_vote(close_ms, self.env.identity.index)
+        self.time_voter.get_handled_close() < close_ms && self.cutoffs.has_own_vote(close_ms)
     }
 
     /// Casts and returns the time vote for the last close up to `reading`, if one is due.
