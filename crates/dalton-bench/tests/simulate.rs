@@ -285,3 +285,16 @@ fn known_issue_silent_sources_pause_commits_with_short_blocks() {
     let gaps_ms = check_commit_gaps(&reports, 7500.0, 7500.0);
     assert!(gaps_ms[0] <= 6000.0, "commits paused for {gaps_ms:?} ms");
 }
+
+/// The client of one region lists a Byzantine validator first, and sometimes draws two more.
+#[test]
+#[should_panic(expected = "bids that no honest validator accepted are late")]
+fn known_issue_a_bid_is_late_if_its_three_recipients_are_byzantine() {
+    let path = Path::new("tests/scenarios/cutoff-attack-slow-clock.toml");
+    let mut scenario = read_resized_scenario(path, 22);
+    scenario.load.connection_count = None;
+    let report = &simulate_seeds(&scenario, 1..2)[0];
+    assert!(report.violations.is_empty() && report.missed_accepted_bid_count == 0, "{report}");
+    let late_count = report.missed_bid_count.unwrap();
+    assert!(late_count == 0, "{late_count} bids that no honest validator accepted are late");
+}
