@@ -19,7 +19,7 @@ Four validators are 150 ms apart on unlimited links. On processes, up to 43% of 
 | --- | --- |
 | When the bid slots open, an owner repeats 400 ms of bids on top of the new ones. That doubled its egress, from about 175 to 350 Mbit/s | A repeated bid is sent as a reference to the chunk that first carried it |
 | Every link sent its copy of a batch within 4 ms, so the interface dropped packets and then idled | One pacer for all links, which take turns over 9 ms |
-| The limits on repairs are sized for random loss: 128 open requests per stream, and 312 KB/s per distant peer | The first round of requests for a chunk of bids, and the owner's first answer to each peer, are not counted |
+| The limits on repairs are sized for random loss: 312 KB/s per distant peer | The owner's first answer to each peer for a chunk of bids is not counted |
 
 | Variant, with 13,000 bids and seed 1 | Late accepted bids |
 | --- | --- |
@@ -32,10 +32,30 @@ Four validators are 150 ms apart on unlimited links. On processes, up to 43% of 
 | **References, one pacer and free first repairs** | **0**, also in seeds 2 and 3 |
 
 - **Failed attempt.** Repetitions that yield to loss: the receipts showed it after 250 of their 350 ms. Without repetitions, a Byzantine leader could omit the bids.
-- **Why references are per chunk.** The chunks, their signatures and the batches stay as they were. A peer that lacks a source, or holds a relay's forgery of it, treats the chunk as lost, so the existing repair is the only fallback.
+- **Failed attempt.** The first round of requests for a chunk of bids was free too. A validator that resumed from a pause then filled its link with duplicate answers, and `bids-after-pause-on-slow-links.toml` lost bids in 6 of 40 seeds instead of none. With one free request to the owner it was 1 of 40.
+- **Why references are per chunk.** The chunks, their signatures and the batches stay as they were. A peer that lacks a source, or holds a relay's forgery of it, requests the whole chunk from the owner at once.
 - **A mistake on the way.** The pacer first forgot its schedule whenever its queues were empty. That passed in the simulator, which queues a whole batch at once, and paced nothing for a driver that polls after each frame.
 - **Tests.** `a_peak_of_bids_counts_behind_short_interface_queues`, `broadcasts_of_urgent_datagrams_fit_a_short_queue_of_the_interface` and `dissemination/tests/bids.rs`.
 - **On processes** the tester's case lost 2.7 to 33% before. It now lost none of 67,500 bids in twelve auctions, with queues of 32 to 128 KiB at 200 and 300 Mbit/s. One of those closes was `partial`.
 - **Cost.** The end of a batch of bids arrives up to 9 ms later. A peer that lacks a referenced chunk gets that batch a round trip later. A Byzantine peer can make an owner send it each chunk of bids twice. The peer protocol has a new message.
 
-**What remains.** Bids before the bid slots travel with the transfers, whose bursts still overflow such a queue and are repaired. If new bids alone take over 85% of the interface, some validators are unconfirmed although no bid is late.
+## Transfers in the same queue
+
+With those fixes, bids were still late beside transfers. An owner sends up to eight chunks of transfers to every peer at once. Those bursts lost a fifth of all packets on links that were a quarter full, and the transport then slowed every link.
+
+**Fix.** Transfers pass the same pacer for 30 s after a link has lost 3% without a queue or an outage. Pacing them during the peak instead did not help, because the links had slowed before it.
+
+| Simulated, seed 1 | Variant | Late accepted bids | Dropped packets | Bids' p99, ms |
+| --- | --- | --- | --- | --- |
+| 16 validators, 200 Mbit/s, a queue of 64 KiB, 10,000 tx/s, 7,500 bids | Before | 466 | 22% | 5,414 |
+| | Only bids are paced | 3 | 21% | 2,316 |
+| | Transfers too, during the peak | 18 | 21% | 2,210 |
+| | **Transfers too, after loss** | **0** | 2% | 735 |
+| 64 validators, 800 Mbit/s, 130 KB, 40,000 tx/s, 30,000 bids | Only bids are paced | 627 | 17% | 2,599 |
+| | **Transfers too** | **0** | 6% | 1,085 |
+
+- **A regression on the way.** Pacing even two chunks made `saturated-links.toml` fail in 6 of 260 seeds instead of 3. A backlog of up to 20 KB now leaves at once, and those three seeds pass again.
+- **Test.** `a_peak_of_bids_counts_beside_transfers_behind_short_interface_queues`.
+- **Cost.** On a link with 3% of random loss, a burst of transfers arrives up to 9 ms later.
+
+**What remains.** The first bursts of a load still overflow such a queue, and are repaired. Some validators can then be unconfirmed although no bid is late, as in the run with 64 validators.

@@ -269,6 +269,12 @@ fn seed_replays_exactly_with_any_thread_count() {
     }
 }
 
+#[test]
+fn a_peak_of_bids_counts_beside_transfers_behind_short_interface_queues() {
+    let scenario = read_scenario(Path::new("tests/peaks/short-queue-with-transfers.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 1..2), &[]);
+}
+
 /// The new bids alone take up to all of an interface's rate.
 #[test]
 fn a_peak_of_bids_counts_behind_short_interface_queues() {

@@ -1,8 +1,9 @@
-//! Pacing a broadcast of urgent datagrams over all links together.
+//! Pacing a broadcast of datagrams over all links together.
 //!
 //! Every link gets a batch of bids at the same moment. Their bursts together would overflow a short
 //! queue of the interface, which would then idle until the next batch. So the links take turns, at the
-//! rate that sends the backlog before the next batch.
+//! rate that sends the backlog before the next batch. Chunks of transfers would overflow that queue too,
+//! but they wait only after a loss.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -10,13 +11,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use dalton_types::{Priority, ValidatorIndex, ValidatorMask};
 
+use crate::rate_limiter::RateLimiter;
+use crate::sender::is_immediate;
+
 /// The time in which a backlog is sent. It is just under the spacing of the bid slots.
 const MAX_DELAY: Duration = Duration::from_millis(9);
-/// A smaller urgent frame is no full chunk. It waits only behind other frames for its peer.
+/// A smaller frame is no full chunk. It waits only behind other frames for its peer.
 const MIN_PACED_FRAME_BYTES: usize = 1000;
 /// A turn ends with the frame that reaches this size. Packets that leave together cost less CPU time.
 const TURN_BYTES: usize = 12 << 10;
-/// A small backlog is sent sooner.
+/// A backlog of up to this size leaves at once, as often as [`MIN_BYTES_PER_S`] allows.
+const MAX_BURST_BYTES: f64 = 20e3;
 const MIN_BYTES_PER_S: f64 = 4e6;
 
 type Frames = VecDeque<(Priority, Bytes)>;
@@ -30,6 +35,7 @@ pub(crate) struct InterfacePacer {
     /// It only rises until the last turn has ended.
     bytes_per_s: f64,
     next_turn_at: Instant,
+    burst_limiter: RateLimiter,
 }
 
 impl InterfacePacer {
@@ -41,15 +47,25 @@ impl InterfacePacer {
             queued_bytes: 0,
             bytes_per_s: MIN_BYTES_PER_S,
             next_turn_at: now,
+            burst_limiter: RateLimiter::new(now),
         }
     }
 
-    /// Returns whether a frame has to pass [`Self::queue_frame`].
-    pub fn is_paced(&self, peer: ValidatorIndex, priority: Priority, size_bytes: usize) -> bool {
-        (priority == Priority::UrgentDatagram && size_bytes >= MIN_PACED_FRAME_BYTES)
-            || (!priority.is_reliable()
-                && !crate::sender::is_immediate(priority, size_bytes)
-                && self.queues.contains_key(&peer))
+    /// Returns whether a frame has to pass [`Self::queue_frame`]. A datagram that is not urgent
+    /// does only if `is_link_lossy`, or behind another.
+    pub fn is_paced(
+        &self,
+        peer: ValidatorIndex,
+        priority: Priority,
+        size_bytes: usize,
+        is_link_lossy: impl FnOnce() -> bool,
+    ) -> bool {
+        if priority.is_reliable() || is_immediate(priority, size_bytes) {
+            return false;
+        }
+        self.queues.contains_key(&peer)
+            || (size_bytes >= MIN_PACED_FRAME_BYTES
+                && (priority == Priority::UrgentDatagram || is_link_lossy()))
     }
 
     pub fn queue_frame(
@@ -93,8 +109,14 @@ impl InterfacePacer {
         if !rest.is_empty() {
             self.queues.insert(peer, rest);
         }
+        if self.queued_bytes
+            <= self.burst_limiter.refill_balance(now, MIN_BYTES_PER_S, MAX_BURST_BYTES)
+        {
+            self.burst_limiter.spend_tokens(size_bytes);
+        } else {
+            self.next_turn_at += Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_s);
+        }
         self.queued_bytes -= size_bytes;
-        self.next_turn_at += Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_s);
         Some((peer, frames))
     }
 

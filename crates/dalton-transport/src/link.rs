@@ -145,6 +145,10 @@ impl Link {
             || self.controller.lock().has_too_many_unacked_packets(now)
     }
 
+    pub fn is_lossy(&self, now: Instant) -> bool {
+        self.controller.lock().is_lossy(now)
+    }
+
     pub fn has_black_hole(&self) -> bool {
         self.controller.lock().black_hole.is_detected()
     }

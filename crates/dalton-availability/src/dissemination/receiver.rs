@@ -134,7 +134,13 @@ impl Dissemination {
                 return None;
             }
             Some(_) => {}
-            None => self.handle_last_chunk(env, id),
+            None => {
+                self.handle_last_chunk(env, id);
+                // The repair budget does not apply: uncompressed, the chunk would have been sent anyway.
+                if self.store.get_stream(id).missing.contains_key(&id.sequence) {
+                    send_message(env, id.owner, StreamMessage::RepairRequest(vec![id]));
+                }
+            }
         }
         Some(expanded_bytes.max(compressed.get_payload_bytes()))
     }

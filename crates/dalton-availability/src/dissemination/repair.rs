@@ -177,9 +177,7 @@ impl Dissemination {
             && !self.verify_stored(env, ChunkId { sequence, ..id })
         {}
         let mut repair = *self.store.get_stream(id).missing.get(&id.sequence)?;
-        // Bids pass no relay, so a gap in them is a loss. Their first round cannot wait for a budget.
-        let is_free = id.kind == StreamKind::Bids && repair.attempt_count < ROUND_ATTEMPT_COUNT;
-        if !is_free && !self.store.get_stream_mut(id).repair_budget.try_charge_request() {
+        if !self.store.get_stream_mut(id).repair_budget.try_charge_request() {
             repair.next_attempt_at = env.now.monotonic + TICK_INTERVAL;
             self.queue_repair(id, repair);
             return None;

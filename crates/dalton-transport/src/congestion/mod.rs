@@ -68,6 +68,8 @@ const MIN_QUEUE_DURATION: Duration = Duration::from_millis(100);
 const HALVING_INTERVAL: Duration = Duration::from_secs(1);
 const HEAVY_LOSS_FRACTION: f64 = 0.15;
 const LIGHT_LOSS_FRACTION: f64 = 0.02;
+/// A mean loss from which bursts are suspected of overflowing a short queue.
+const BURST_LOSS_FRACTION: f64 = 0.03;
 /// The share of the delivered rate that a link sends under heavy loss without a queue.
 const LOSS_DECREASE_FACTOR: f64 = 0.8;
 const LOSS_MEMORY: Duration = Duration::from_secs(30);
@@ -99,6 +101,8 @@ pub(crate) struct CongestionController {
     own_queue_since: Option<Instant>,
     last_loss_at: Option<Instant>,
     last_overflow_at: Option<Instant>,
+    /// When the mean loss last exceeded [`BURST_LOSS_FRACTION`].
+    last_lossy_at: Option<Instant>,
     /// When `UrgentDatagram` last had [`MIN_PEAK_BACKLOG_BYTES`].
     last_peak_at: Option<Instant>,
     /// Packets sent earlier say nothing about the present path.
@@ -128,6 +132,7 @@ impl CongestionController {
             own_queue_since: None,
             last_loss_at: None,
             last_overflow_at: None,
+            last_lossy_at: None,
             last_peak_at: None,
             last_outage_at: None,
             has_new_ack: false,
@@ -169,6 +174,13 @@ impl CongestionController {
             let lost_at = self.last_loss_at.max(self.last_outage_at);
             usize::from(is_loss_expected || is_within(lost_at, now, LOSS_MEMORY))
         }
+    }
+
+    /// It stays set long after the loss, because pacing may be what has ended that. A long queue
+    /// that overflows absorbs bursts, and explains the loss.
+    pub fn is_lossy(&self, now: Instant) -> bool {
+        is_within(self.last_lossy_at, now, LOSS_MEMORY)
+            && !is_within(self.last_overflow_at, now, LOSS_MEMORY)
     }
 
     pub fn get_window_space(&self, priority: Priority) -> usize {
@@ -255,6 +267,11 @@ impl CongestionController {
         let current_loss = self.delivery.get_current_loss_fraction();
         let sustained_loss = self.delivery.get_sustained_loss_fraction();
         if self.queue_since.is_none() && !path.is_saturated {
+            if self.delivery.get_mean_loss_fraction() > BURST_LOSS_FRACTION
+                && !is_within(self.last_outage_at, now, SATURATION_MEMORY)
+            {
+                self.last_lossy_at = Some(now);
+            }
             self.delivery.record_random_loss(path.elapsed);
         }
         let has_overflow = self.delivery.get_excess_loss_fraction() > LIGHT_LOSS_FRACTION
