@@ -20,8 +20,7 @@ from .test_commands import run_process
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
 
-@expect_failure(reason="a statement of expiry covers one id")
-def test_known_issue_each_expired_transaction_needs_its_own_requests(cluster: Cluster) -> None:
+def count_expiry_requests(cluster: Cluster, transaction_count: int) -> int:
     """Counts requests, because the number that exceeds `timeout_s` depends on the link."""
     kinds: list[str] = []
 
@@ -33,11 +32,23 @@ def test_known_issue_each_expired_transaction_needs_its_own_requests(cluster: Cl
         transfer, expiry_ms = Transfer(cluster.bob.public_key, 1), client.get_time_ms() - 10_000
         chain_id = client.verifier.chain_id
         expired = [
-            Transaction.sign(cluster.alice, chain_id, transfer, expiry_ms) for _ in range(100)
+            Transaction.sign(cluster.alice, chain_id, transfer, expiry_ms)
+            for _ in range(transaction_count)
         ]
         assert client.submit_transactions(expired) == [Expired()] * len(expired)
-    if len(kinds) > len(expired):
-        pytest.fail(f"{len(expired)} expired transactions need {len(kinds)} requests")
+    return len(kinds)
+
+
+def test_many_expired_transactions_share_one_scan(tmp_path: Path) -> None:
+    with start_cluster(tmp_path) as idle_cluster:
+        assert count_expiry_requests(idle_cluster, 5000) < 5000
+
+
+@expect_failure(reason="a statement of expiry covers one id")
+def test_known_issue_each_expired_transaction_needs_its_own_requests(cluster: Cluster) -> None:
+    """A scan of the blocks would be larger, as it is for any list on a busy chain."""
+    if (request_count := count_expiry_requests(cluster, 100)) > 100:
+        pytest.fail(f"100 expired transactions need {request_count} requests")
 
 
 @expect_failure(reason="a page of the archives ends where the shortest one does")

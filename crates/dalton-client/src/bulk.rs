@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use dalton_types::{Timestamp, Transaction, TransactionId};
+use dalton_types::{
+    BlockEntry, MAX_EXPIRY_MS, Timestamp, Transaction, TransactionId, get_encoded_size,
+};
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::link::lock_mutex;
 use crate::outcome::create_result_filter;
@@ -26,6 +28,10 @@ const MAX_WINDOW_BYTES: f64 = 4_000_000.0;
 const TARGET_LATENCY: Duration = Duration::from_secs(2);
 /// Below the limit on one connection's pending queries.
 const MAX_CONCURRENT_LOOKUPS: usize = 60;
+/// About what one validator's statement of an expiry and its request take over HTTP.
+const LOOKUP_BYTES: u64 = 300;
+/// While nothing commits, lookups still find the transactions that have.
+const NEW_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Transactions with their indexes in the caller's list.
@@ -62,10 +68,12 @@ impl Client {
         };
         let submit_current = async {
             let expired = submission.send_queue(current, true).await;
-            submission.send_queue(submission.look_up_expired(expired).await, false).await;
+            let undecided = submission.scan_expired(expired).await;
+            submission.send_queue(submission.look_up_expired(undecided).await, false).await;
         };
         let submit_overdue = async {
-            submission.send_queue(submission.decide_pruned(overdue).await, false).await;
+            let undecided = submission.decide_pruned(overdue).await;
+            submission.send_queue(submission.scan_expired(undecided).await, false).await;
         };
         let submit_both = async { tokio::join!(submit_current, submit_overdue) };
         match options.deadline {
@@ -122,6 +130,48 @@ impl BulkSubmission<'_> {
             window_bytes += size_bytes * (TARGET_LATENCY.div_duration_f64(latency) - 1.0).min(15.0);
             window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         }
+    }
+
+    /// Decides the expired transactions from the entries of their blocks, if those are smaller than
+    /// a lookup of each. Returns the transactions that remain undecided.
+    async fn scan_expired(&self, mut queue: Queue) -> Queue {
+        let mut indexes = HashMap::<TransactionId, Vec<usize>>::default();
+        for (index, transaction) in &queue {
+            indexes.entry(transaction.get_id()).or_default().push(*index);
+        }
+        let Some(mut ids) = self.select_scanned_ids(indexes.keys().copied().collect()).await else {
+            return queue;
+        };
+        let report_outcome = |id, outcome: Outcome| {
+            let mut results = lock_mutex(&self.results);
+            indexes[&id].iter().for_each(|&index| results[index] = Some(Ok(outcome.clone())));
+        };
+        self.client.get_validators().scan_blocks(&mut ids, report_outcome).await;
+        let results = lock_mutex(&self.results);
+        queue.retain(|&(index, _)| results[index].is_none());
+        queue
+    }
+
+    /// Returns `None` if lookups are smaller. A new block stands for all of the scan.
+    async fn select_scanned_ids(
+        &self,
+        mut ids: BTreeSet<TransactionId>,
+    ) -> Option<BTreeSet<TransactionId>> {
+        if ids.len() <= MAX_CONCURRENT_LOOKUPS {
+            return None;
+        }
+        let fetch_block =
+            async { self.client.get_block_at(self.client.get_cluster_time().await?).await };
+        let block = timeout(NEW_BLOCK_TIMEOUT, fetch_block).await.ok()?.ok()?;
+        let (header, context) =
+            (&block.certified.header, self.client.get_validators().get_context());
+        ids.retain(|id| id.is_expired_at(header.time_ms));
+        let span_ms = ids.last()?.get_expiry_ms().get_ms_since(ids.first()?.get_expiry_ms());
+        let block_count = (span_ms + MAX_EXPIRY_MS) / context.parameters.block_interval_ms;
+        let entry_bytes = header.transaction_count as usize * size_of::<BlockEntry>();
+        let scan_bytes = block_count * (get_encoded_size(&block) + entry_bytes) as u64;
+        let witness_count = context.validators.get_count().div_ceil(3) as u64;
+        (scan_bytes < ids.len() as u64 * witness_count * LOOKUP_BYTES).then_some(ids)
     }
 
     /// Returns the transactions that remain undecided. Lookups start in groups, so that over HTTP
