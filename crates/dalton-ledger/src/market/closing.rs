@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, AuctionPhase, BidContent, BlockInput, CUTOFF_GUARD_MS, Direction, LedgerEvent,
-    OutageRule, RulesVersion, Timestamp, ValidatorMask, VoidReason, implement_borsh,
+    AuctionId, AuctionPhase, BidContent, BidderLimits, BlockInput, CUTOFF_GUARD_MS, Direction,
+    LedgerEvent, OutageRule, RulesVersion, Timestamp, ValidatorMask, VoidReason, implement_borsh,
 };
 
 use super::book::{Bidder, OpenBook};
@@ -50,6 +50,8 @@ pub(super) enum Resolution {
         reason: VoidReason,
         released_count: u32,
     },
+    /// Under rules version 5, while the bidders exceed a block's budget: the limits of the first participants.
+    Clearing(CowVec<BidderLimits>),
 }
 
 /// What the cutoff has fixed.

@@ -14,6 +14,7 @@ use super::credit::ListId;
 use super::settlement_order::SettlementBudget;
 use super::{Market, MarketExecution, Party};
 use crate::balances::Balances;
+use crate::collections::CowVec;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Settlement {
@@ -30,14 +31,14 @@ pub(super) struct Settlement {
 impl ClosedAuction {
     pub fn get_unsettled_participants(&self) -> &[Participant] {
         let settled_count = match &self.resolution {
-            Resolution::Pending => 0,
+            Resolution::Pending | Resolution::Clearing(_) => 0,
             Resolution::Settling(progress) => progress.settled_bidder_count,
             Resolution::Voiding { released_count, .. } => *released_count,
         };
         self.book.participants.get(settled_count as usize..).unwrap_or_default()
     }
 
-    /// Also returns the participant's limits if the auction is cleared.
+    /// Also returns the participant's limits if clearing has fixed them.
     pub fn find_unsettled_participant(
         &self,
         account: u32,
@@ -47,6 +48,9 @@ impl ClosedAuction {
         let limits = match &self.resolution {
             Resolution::Settling(progress) => {
                 Some(progress.limits[progress.settled_bidder_count as usize + index])
+            }
+            Resolution::Clearing(limits) => {
+                (index < limits.get_length() as usize).then(|| limits[index as u32])
             }
             Resolution::Pending | Resolution::Voiding { .. } => None,
         };
@@ -85,16 +89,9 @@ impl Market {
         &mut self,
         closed: &ClosedAuction,
         terms: &AuctionTerms,
-        has_timeline: bool,
+        limits: Arc<[BidderLimits]>,
     ) -> Settlement {
-        let (participants, list) =
-            (&closed.book.participants, ListId::from_terms(closed.auctioneer, terms));
-        let get_limits = |participant| match has_timeline {
-            true => self.get_corrected_limits(closed.id, participant, list),
-            false => self.get_limits(participant, list),
-        };
-        let limits: Arc<[_]> = participants.iter().map(get_limits).collect();
-
+        let participants = &closed.book.participants;
         let mut ledger_order = Vec::with_capacity(closed.contents.get_length() as usize);
         for (participant, bidder_index) in participants.iter().zip(0..) {
             for (position, _) in participant.bidder.iter_bids() {
@@ -126,6 +123,36 @@ impl Market {
 }
 
 impl MarketExecution<'_> {
+    /// Appends the next participants' limits to `limits`, and clears the auction once it has all.
+    /// Otherwise it spends `budget`, and stores `limits` in `closed`.
+    fn advance_clearing(
+        &mut self,
+        closed: &mut ClosedAuction,
+        mut limits: CowVec<BidderLimits>,
+        budget: &mut SettlementBudget,
+    ) -> Option<Settlement> {
+        let terms = self.market.auctions[&closed.id].terms;
+        let list = ListId::from_terms(closed.auctioneer, &terms);
+        let max_count = match self.rules_version >= RulesVersion::V5 {
+            true => budget.get_max_limit_count(self.work_limits),
+            false => usize::MAX,
+        };
+        let remaining = &closed.book.participants[limits.get_length() as usize..];
+        let get_limits = |participant| match self.has_timeline() {
+            true => self.market.get_corrected_limits(closed.id, participant, list),
+            false => self.market.get_limits(participant, list),
+        };
+        let added = remaining.iter().take(max_count).map(get_limits);
+        if remaining.len() > max_count {
+            limits.extend_from_slice(&Vec::from_iter(added));
+            closed.resolution = Resolution::Clearing(limits);
+            budget.spend_rest();
+            return None;
+        }
+        let limits = limits.iter().copied().chain(added).collect();
+        Some(self.market.clear_auction(closed, &terms, limits))
+    }
+
     /// Settles bidders of the opened auction at `queue_index` while `budget` lasts.
     pub(super) fn settle_auction(
         &mut self,
@@ -135,12 +162,17 @@ impl MarketExecution<'_> {
     ) {
         let closed = Arc::make_mut(&mut self.market.queue).remove(queue_index);
         let mut closed = closed.expect("the caller found the auction");
-        let terms = self.edit_auction(closed.id).terms;
-        let mut settlement = match std::mem::replace(&mut closed.resolution, Resolution::Pending) {
-            Resolution::Pending => self.market.clear_auction(&closed, &terms, self.has_timeline()),
-            Resolution::Settling(settlement) => settlement,
+        let terms = self.market.auctions[&closed.id].terms;
+        let settlement = match std::mem::replace(&mut closed.resolution, Resolution::Pending) {
+            Resolution::Pending => self.advance_clearing(&mut closed, CowVec::default(), budget),
+            Resolution::Clearing(limits) => self.advance_clearing(&mut closed, limits, budget),
+            Resolution::Settling(settlement) => Some(settlement),
             Resolution::Voiding { .. } => unreachable!("can_clear excludes a voided auction"),
         };
+        let Some(mut settlement) = settlement else {
+            return Arc::make_mut(&mut self.market.queue).insert(queue_index, closed);
+        };
+        self.edit_auction(closed.id);
         let cutoff_ms = terms.clearing.cutoff_ms;
         let correction_step_count = self.market.count_correction_steps(cutoff_ms);
         // A borrowing auctioneer gets one credit for all bidders, because each corrects its limits.

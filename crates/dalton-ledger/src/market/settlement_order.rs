@@ -12,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use super::closing::ClosedAuction;
 use super::{Market, MarketExecution};
 use crate::balances::Balances;
+use crate::work_limits::WorkLimits;
 
 /// A block's budget is this many bidders, or four times as many bids.
 pub const SETTLED_BIDDERS_PER_BLOCK: usize = 2048;
@@ -30,6 +31,16 @@ impl SettlementBudget {
 
     pub fn is_spent(&self) -> bool {
         self.bidder_count >= self.max_bidder_count || self.bid_count >= 4 * self.max_bidder_count
+    }
+
+    /// Returns the most bidders of one book whose limits rules version 5 fixes with this budget.
+    /// That costs less per bidder than closing does, so it is the same share of the closing budget.
+    pub fn get_max_limit_count(&self, limits: WorkLimits) -> usize {
+        (self.max_bidder_count * limits.closed_bidder_count).div_ceil(limits.settled_bidder_count)
+    }
+
+    pub fn spend_rest(&mut self) {
+        self.bidder_count = self.bidder_count.max(self.max_bidder_count);
     }
 
     pub fn charge_corrections(&mut self, step_count: usize) {

@@ -259,22 +259,24 @@ fn rules_version_4_voids_a_large_book_in_one_block() {
     assert!(!harness.get_auction(small_id).is_finished());
 }
 
-/// No bidder can be settled before the whole book is cleared.
+/// No bidder can be settled before all limits are fixed.
 #[test]
-#[should_panic(expected = "one block clears more than CLOSED_BIDDERS_PER_BLOCK bidders")]
-fn known_issue_one_block_clears_a_book_of_any_size() {
-    let mut harness = Harness::with_snapshot_interval(1024);
-    let id = harness.create_auction(harness.create_terms());
-    for bidder in harness.register_accounts(CLOSED_BIDDERS_PER_BLOCK + 1, Roles::default()) {
-        harness.queue_operation(bidder, create_bid(id, 0, 0));
+fn one_block_fixes_the_limits_of_a_bounded_number_of_bidders() {
+    for (rules_version, expected_block_count) in [(RulesVersion::V4, 1), (RulesVersion::V5, 2)] {
+        let mut harness = Harness::with_snapshot_interval(1024);
+        harness.fixture.rules_version = rules_version;
+        let id = harness.create_auction(harness.create_terms());
+        for bidder in harness.register_accounts(CLOSED_BIDDERS_PER_BLOCK + 1, Roles::default()) {
+            harness.queue_operation(bidder, create_bid(id, 0, 0));
+        }
+        harness.close_auction(id);
+        harness.commit_after(1);
+        harness.queue_opening_key(id);
+        assert_eq!(harness.commit_after(1), [Applied]);
+        for _ in 0..expected_block_count {
+            assert!(harness.list_settlements(id).is_empty(), "{rules_version:?}");
+            harness.commit_after(1);
+        }
+        assert_eq!(harness.list_settlements(id).len(), SETTLED_BIDDERS_PER_BLOCK);
     }
-    harness.close_auction(id);
-    harness.commit_after(1);
-    harness.queue_opening_key(id);
-    assert_eq!(harness.commit_after(1), [Applied]);
-    harness.commit_after(1);
-    assert!(
-        harness.list_settlements(id).is_empty(),
-        "one block clears more than CLOSED_BIDDERS_PER_BLOCK bidders"
-    );
 }

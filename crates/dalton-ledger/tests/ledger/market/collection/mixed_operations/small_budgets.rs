@@ -193,6 +193,13 @@ fn check_seed(seed: u64) {
     }
     let (limits, height) = (run.select_work_limits(), run.scenario.harness.blocks.len() as u64);
     limits.apply_from(Height(height + 1));
+    if seed % 3 == 2 {
+        // An outage then moves linked refinancings past their maturities.
+        MEMBERS.into_iter().for_each(|member| run.create_roll_over(member));
+        run.scenario.commit_blocks(1);
+        let delay_ms = run.generator.random_range(0..8000);
+        run.scenario.harness.commit_at(run.scenario.maturity_ms.add_ms(delay_ms));
+    }
     for _ in 0..120 {
         run.send_random_operation(&[]);
         run.send_rare_operation();
