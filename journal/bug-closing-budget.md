@@ -48,7 +48,18 @@ At first the budget counted whole books, at about 1 µs per bidder. A block now 
 because its segments and their cache are sized once.
 
 Some cheaper work of one block still grows with the book: copying the visited participants, voiding, and clearing, which sorts all bids at once. It was not measured after this change.
-Voiding [later got a budget](bug-voiding-has-no-budget.md). No test counts the work of clearing.
+Voiding [later got a budget](bug-voiding-has-no-budget.md).
+
+## Clearing
+
+For 65,000 bidders with four bids each, `measure_auctions --bidders 65000` spent 77 ms on clearing, in a development build on a busy machine. Reading the bidders' funds and credit took 45 ms of that,
+or 0.7 µs per bidder, and ordering, checking and awarding the bids took 0.13 µs per bid. At the limit of 1,048,576 bids, each from another bidder, that extrapolates to 720 and 130 ms.
+
+Under rules version 5 a block fixes the limits of at most 16,384 bidders of a book (`Resolution::Clearing`). No award changes, because the limits do not depend on the block that reads them.
+`one_block_fixes_the_limits_of_a_bounded_number_of_bidders` also shows the one block of rules version 4. A large book settles one block later per 16,384 bidders.
+
+The last of those blocks still ranks and awards all bids. Spreading that would need a second, resumable implementation of the caps, the three proration rules and their fallback, beside the one
+that the audit uses. It was not built, and no close was shown to be spoiled by those 130 ms.
 
 ## Tests
 

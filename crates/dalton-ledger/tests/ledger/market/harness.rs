@@ -193,20 +193,7 @@ impl Harness {
         let output = block.commit_to(&mut self.fixture.ledger);
         self.blocks.push((block, output.clone()));
         self.check_booked_balances(&transactions, &output);
-        for event in output.events.iter().flat_map(|events| events.get_events()) {
-            if let LedgerEvent::AuctionFinished { auction } = event {
-                let id = auction.summary.id;
-                let events = self.recorded_events.get(&id).map_or(&[][..], Vec::as_slice);
-                audit_auction(
-                    self.get_chain_id(),
-                    auction,
-                    events,
-                    &self.list_settlements(id),
-                    &self.list_revocations(id),
-                )
-                .unwrap();
-            }
-        }
+        self.audit_finished_auctions(&output);
         let mut entries = Vec::new();
         for (transaction, result) in transactions.into_iter().zip(output.results) {
             let result = result.expect("the transaction has a position");
@@ -246,7 +233,25 @@ impl Harness {
         let block = TestBlock { recovery: Some(recovery), batches: Vec::new(), ..block };
         let output = block.commit_to(&mut self.fixture.ledger);
         self.check_booked_balances(&[], &output);
-        self.blocks.push((block, output));
+        self.blocks.push((block, output.clone()));
+        self.audit_finished_auctions(&output);
+    }
+
+    fn audit_finished_auctions(&self, output: &BlockOutput) {
+        for event in output.events.iter().flat_map(|events| events.get_events()) {
+            if let LedgerEvent::AuctionFinished { auction } = event {
+                let id = auction.summary.id;
+                let events = self.recorded_events.get(&id).map_or(&[][..], Vec::as_slice);
+                audit_auction(
+                    self.get_chain_id(),
+                    auction,
+                    events,
+                    &self.list_settlements(id),
+                    &self.list_revocations(id),
+                )
+                .unwrap();
+            }
+        }
     }
 
     fn check_booked_balances(&mut self, transactions: &[Transaction], output: &BlockOutput) {

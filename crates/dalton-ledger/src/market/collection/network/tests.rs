@@ -149,3 +149,33 @@ fn direct_solution_resumes_from_its_encoding_after_every_step() {
     assert_eq!(step_count, expected_step_count);
     assert_eq!(borsh::to_vec(&network).unwrap(), borsh::to_vec(&expected).unwrap());
 }
+
+#[test]
+fn nested_nearly_closed_cycles_reach_a_clearing_vector() {
+    let (mut rng, mut solved_count) = (StdRng::seed_from_u64(0), 0);
+    for _ in 0..100 {
+        let (account_count, mut debts) = (rng.random_range(30..300), Vec::new());
+        // Each cycle is within the previous one's accounts, and has another magnitude.
+        let mut length = account_count;
+        while length >= 2 {
+            let cents = u64::MAX >> rng.random_range(0..63);
+            let get_debt = |index| (index, (index + 1) % length, cents - rng.random_range(0..2));
+            debts.extend((0..length).map(get_debt));
+            length = rng.random_range(length / 2..length);
+        }
+        for _ in 0..rng.random_range(1..6) {
+            let cents = 1 << rng.random_range(0..40);
+            debts.push((rng.random_range(0..account_count), account_count, cents));
+        }
+        let mut cash_cents = vec![0; account_count as usize];
+        for _ in 0..rng.random_range(0..4) {
+            cash_cents[rng.random_range(0..account_count) as usize] = 1 << rng.random_range(0..30);
+        }
+        let (network, _) = solve_network(&debts, &cash_cents);
+        assert_clearing_vector(&network);
+        solved_count += usize::from(
+            network.nodes.values().any(|node| node.was_short && node.revision_count == 0),
+        );
+    }
+    assert!(solved_count > 50, "only {solved_count} networks need a direct solution");
+}

@@ -1,5 +1,7 @@
 //! Linked refinancings whose cutoffs move past the maturity: `B` lends to `A` what it owes to `C`.
 
+use std::collections::BTreeSet;
+
 use dalton_types::Direction::*;
 use dalton_types::LoanStatus::*;
 use rand::rngs::Xoshiro256PlusPlus as Generator;
@@ -80,13 +82,14 @@ impl Scenario {
     }
 
     /// Returns the awarded cents of each auction, once every grace period has ended. All have the same cutoff.
-    fn settle_refinancings<const N: usize>(&mut self, ids: [AuctionId; N]) -> [u64; N] {
+    fn settle_refinancings(&mut self, ids: &[AuctionId]) -> Vec<u64> {
         while self.harness.get_auction(ids[0]).phase == AuctionPhase::Open {
             self.harness.close_auction(ids[0]);
         }
         ids.iter().for_each(|&id| self.harness.queue_opening_key(id));
         self.commit_blocks(1);
-        let awards_cents = ids.map(|id| self.harness.settle_auction(id).total_awarded_cents);
+        let settle_auction = |&id| self.harness.settle_auction(id).total_awarded_cents;
+        let awards_cents = ids.iter().map(settle_auction).collect();
         self.harness.commit_after(900_000);
         awards_cents
     }
@@ -96,12 +99,12 @@ impl Scenario {
         self.harness.get_loan(LoanId { auction_id, index: 0 }).unwrap().principal_cents
     }
 
-    /// `D` owes `E` 1.5 s after the maturity, and borrows that from `lender` in an auction with that cutoff.
     fn settle_third_party_auction(&mut self, id: AuctionId) -> u64 {
         self.harness.close_auction(id);
         self.harness.settle_auction(id).total_awarded_cents
     }
 
+    /// `D` borrows from `lender` 1.5 s after the maturity.
     fn create_third_party_auction(&mut self, lender: usize, cents: u64) -> AuctionId {
         let terms = self.create_terms(LowestRateFirst, self.maturity_ms.add_ms(1500));
         let id = self.create_auction(D, terms);
@@ -120,7 +123,7 @@ fn linked_refinancings_roll_over_after_their_cutoffs_move() {
         scenario.delay_cutoffs(&ids, delay);
         let interest_cents = scenario.iter_loans().next().unwrap().interest_cents as u64;
         assert_eq!(scenario.list_balances(), [0, 0, 1000, 0, 0], "{delay:?}");
-        assert_eq!(scenario.settle_refinancings(ids), [PRINCIPAL_CENTS; 2], "{delay:?}");
+        assert_eq!(scenario.settle_refinancings(&ids), [PRINCIPAL_CENTS; 2], "{delay:?}");
         assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 2], 0));
         assert_eq!(scenario.get_new_principal(ids[0]), PRINCIPAL_CENTS + interest_cents - 500);
         assert_eq!(scenario.list_balances(), [0, 1000 - interest_cents, interest_cents, 0, 0]);
@@ -135,7 +138,7 @@ fn rules_version_4_has_no_set_off() {
         let mut scenario = Scenario::with_rules(RulesVersion::V4, &debts, [500, 500, 0, 0, 0]);
         let ids = scenario.offer_linked_refinancings();
         scenario.delay_cutoffs(&ids, delay);
-        assert_eq!(scenario.settle_refinancings(ids), [0, PRINCIPAL_CENTS], "{delay:?}");
+        assert_eq!(scenario.settle_refinancings(&ids), [0, PRINCIPAL_CENTS], "{delay:?}");
     }
 }
 
@@ -147,7 +150,7 @@ fn lender_without_a_bid_is_repaid_at_the_maturity() {
     let other_id = scenario.create_third_party_auction(B, 500);
     scenario.delay_cutoffs(&[id], Delay::Outage);
     assert_eq!(scenario.settle_third_party_auction(other_id), 500);
-    assert_eq!(scenario.settle_refinancings([id]), [500]);
+    assert_eq!(scenario.settle_refinancings(&[id]), [500]);
     assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 2], 0));
 }
 
@@ -163,7 +166,7 @@ fn cash_of_a_short_borrower_funds_a_third_party_before_the_new_cutoff() {
     let other_id = scenario.create_third_party_auction(C, 99_000);
     scenario.delay_cutoffs(&ids, Delay::Outage);
     assert_eq!(scenario.settle_third_party_auction(other_id), 99_000);
-    assert_eq!(scenario.settle_refinancings(ids), [1000; 2]);
+    assert_eq!(scenario.settle_refinancings(&ids), [1000; 2]);
     assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid; 3], 0));
 }
 
@@ -183,7 +186,7 @@ fn interest_of_half_a_cent_is_rounded_once() {
         assert_eq!(Vec::from_iter(durations_ms), [DAY_MS; 2]);
         let ids = scenario.offer_linked_refinancings();
         scenario.delay_cutoffs(&ids, Delay::Outage);
-        assert_eq!(scenario.settle_refinancings(ids), [PRINCIPAL_CENTS; 2]);
+        assert_eq!(scenario.settle_refinancings(&ids), [PRINCIPAL_CENTS; 2]);
         assert_eq!(Vec::from_iter(scenario.iter_loans().map(|loan| loan.interest_cents)), [11; 2]);
         assert_eq!(scenario.list_balances(), [0, cash_cents - 11, 11, 0, 0]);
         assert_eq!(scenario.count_defaults(), 0);
@@ -199,7 +202,7 @@ fn lender_can_bid_only_the_cash_that_rounds_have_collected_from_it() {
             scenario.offer_refinancing(index, cents, &[(lender, cents)])
         });
         scenario.delay_cutoffs(&ids, Delay::Outage);
-        assert_eq!(scenario.settle_refinancings(ids), [expected_cents, PRINCIPAL_CENTS]);
+        assert_eq!(scenario.settle_refinancings(&ids), [expected_cents, PRINCIPAL_CENTS]);
         assert_eq!(scenario.count_defaults(), usize::from(expected_cents == 0));
     }
 }
@@ -216,7 +219,7 @@ fn set_off_does_not_displace_a_bid_that_raises_more() {
             scenario.offer_refinancing(1, PRINCIPAL_CENTS, &[(C, PRINCIPAL_CENTS)]),
         ];
         scenario.delay_cutoffs(&ids, Delay::Outage);
-        assert_eq!(scenario.settle_refinancings(ids), [199_500, PRINCIPAL_CENTS]);
+        assert_eq!(scenario.settle_refinancings(&ids), [199_500, PRINCIPAL_CENTS]);
         assert_eq!(scenario.count_defaults(), 0);
     }
 }
@@ -231,7 +234,7 @@ fn lender_that_was_overdue_at_the_original_cutoff_cannot_renew_its_loan() {
     let id = scenario.offer_refinancing(0, 500, &[(B, 500)]);
     scenario.harness.commit_operation(B, create_postponement(own_id, maturity_ms.add_ms(60_000)));
     scenario.delay_cutoffs(&[id], Delay::Postponement);
-    assert_eq!(scenario.settle_refinancings([id]), [0]);
+    assert_eq!(scenario.settle_refinancings(&[id]), [0]);
 }
 
 /// Four members borrow in a chain or a cycle, and each keeps cash for at least its interest.
@@ -251,7 +254,7 @@ fn no_delay_defaults_a_chain_of_full_roll_overs() {
             scenario.offer_refinancing(index, principal_cents, &[(lender, principal_cents)])
         });
         scenario.delay_cutoffs(&ids, DELAYS[seed as usize % 3]);
-        scenario.settle_refinancings(ids);
+        scenario.settle_refinancings(&ids);
         assert_eq!(scenario.list_statuses(), [Repaid; 4], "seed {seed}");
         assert_eq!(scenario.count_defaults(), 0, "seed {seed}");
     }
@@ -266,6 +269,62 @@ fn known_issue_grace_period_spends_the_cash_for_a_lender_without_a_bid() {
     let mut scenario = Scenario::new(&[first, second, create_debt(A, D, 500)], [500, 0, 0, 0, 0]);
     let ids = scenario.offer_linked_refinancings();
     scenario.delay_cutoffs(&ids, Delay::Outage);
-    assert_eq!(scenario.settle_refinancings(ids), [PRINCIPAL_CENTS; 2]);
+    assert_eq!(scenario.settle_refinancings(&ids), [PRINCIPAL_CENTS; 2]);
     assert_eq!(scenario.count_defaults(), 0, "a borrower with enough cash has defaulted");
+}
+
+/// Refinances most debts of a random network, and returns the accounts that default.
+fn list_defaulters(
+    seed: u64,
+    rules_version: RulesVersion,
+    delay: Option<Delay>,
+) -> BTreeSet<PublicKey> {
+    let mut generator = Generator::seed_from_u64(seed);
+    let debts = Vec::from_iter((0..generator.random_range(2..6)).map(|index| {
+        let borrower = if index < 2 { index } else { generator.random_range(0..5) };
+        let lender = (borrower + if index < 2 { 1 } else { generator.random_range(1..5) }) % 5;
+        Debt {
+            rate_ppm: 36_000 * generator.random_range(0..2),
+            ..create_debt(MEMBERS[borrower], MEMBERS[lender], 10_000 * generator.random_range(1..5))
+        }
+    }));
+    let balances_cents =
+        [(); 5].map(|()| *[0, 200, 500, 10_200, 30_000].choose(&mut generator).unwrap());
+    let mut scenario = Scenario::with_rules(rules_version, &debts, balances_cents);
+    let mut ids = Vec::new();
+    for (index, &Debt { lender, principal_cents: cents, .. }) in debts.iter().enumerate() {
+        if index < 2 || generator.random_bool(0.7) {
+            let bids_cents = [cents, cents, cents, cents, cents / 2, cents + 200];
+            let mut bids = vec![(lender, *bids_cents.choose(&mut generator).unwrap())];
+            if generator.random_bool(0.3) {
+                bids.push((TREASURY, cents / generator.random_range(1..4)));
+            }
+            let offering_cents =
+                [cents, cents, cents + 200, 2 * cents][generator.random_range(0..4)];
+            ids.push(scenario.offer_refinancing(index, offering_cents, &bids));
+        }
+    }
+    if let Some(delay) = delay {
+        scenario.delay_cutoffs(&ids, delay);
+    }
+    scenario.settle_refinancings(&ids);
+    let defaulters = scenario.harness.iter_events().filter_map(|(_, event)| match event {
+        LedgerEvent::LoanDefaulted { loan } => Some(loan.borrower),
+        _ => None,
+    });
+    defaulters.collect()
+}
+
+#[test]
+fn account_defaults_only_if_it_does_without_the_delay_or_under_rules_version_4() {
+    let mut prevented_count = 0;
+    for seed in 0..30 {
+        let delay = Some(DELAYS[seed as usize % 3]);
+        let defaulters = list_defaulters(seed, RulesVersion::V5, delay);
+        let earlier = list_defaulters(seed, RulesVersion::V4, delay);
+        let timely = list_defaulters(seed, RulesVersion::V5, None);
+        assert!(defaulters.is_subset(&(&earlier | &timely)), "seed {seed}");
+        prevented_count += earlier.difference(&defaulters).count();
+    }
+    assert!(prevented_count > 0);
 }
