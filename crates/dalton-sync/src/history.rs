@@ -17,8 +17,10 @@ use crate::{Host, Progress, SyncMessage, SyncRequest};
 
 /// The limit for blocks that the validator does not need in order to run.
 const BACKGROUND_BYTES_PER_SECOND: u64 = 16 << 20;
-/// The slowest transfer that does not time out.
+/// The slowest transfer that does not time out. It halves with each timeout inside a block, because
+/// the next request starts that block again.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+const MAX_HALVING_COUNT: u32 = 6;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// While other gaps are being filled, one that no peer could fill is requested again after this long.
@@ -32,6 +34,8 @@ pub struct HistoryFetcher {
     /// By the last height of a gap, how many requests gave no block, and when the latest ended.
     failures: BTreeMap<Height, (usize, MonotonicTime)>,
     last_stored_height: Height,
+    /// The halvings of [`MIN_BYTES_PER_SECOND`] since the last answer that needed none.
+    halving_count: u32,
 }
 
 struct Request {
@@ -50,6 +54,14 @@ struct Request {
     partial_block: Option<(BlockRecord, Vec<Arc<Batch>>)>,
 }
 
+impl Request {
+    fn get_deadline(&self, halving_count: u32) -> MonotonicTime {
+        let transfer =
+            get_transfer_duration(self.size_bytes, MIN_BYTES_PER_SECOND >> halving_count);
+        self.started_at + REQUEST_TIMEOUT + transfer
+    }
+}
+
 impl HistoryFetcher {
     /// Returns the end of the current pause between requests.
     pub fn get_deadline(&self, now: MonotonicTime) -> Option<MonotonicTime> {
@@ -65,8 +77,10 @@ impl HistoryFetcher {
         host: &mut impl Host,
     ) {
         if let Some(request) = &self.request {
-            let transfer = get_transfer_duration(request.size_bytes, MIN_BYTES_PER_SECOND);
-            if now >= request.started_at + REQUEST_TIMEOUT + transfer {
+            if now >= request.get_deadline(self.halving_count) {
+                if request.partial_block.is_some() {
+                    self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
+                }
                 self.finish_request(now);
             }
         }
@@ -203,6 +217,9 @@ impl HistoryFetcher {
         let Some(request) = self.request.take() else { return };
         let is_success = request.has_stored_block;
         self.sources.record_result(request.source, request.started_at, now, is_success);
+        if is_success && now < request.get_deadline(0) {
+            self.halving_count = 0;
+        }
         if is_success {
             // A restore waits for the highest gap, so that one is requested again at once.
             self.failures.retain(|_, (_, at)| !request.is_urgent && now < *at + FAILURE_LIFETIME);

@@ -42,6 +42,15 @@ static BLOCKS: LazyLock<Vec<Arc<CommittedBlock>>> = LazyLock::new(|| {
     (1..=LAST_HEIGHT.0).map(create_block).collect()
 });
 
+/// The child of the last of `BLOCKS`, with about 1 MB.
+static LARGE_BLOCK: LazyLock<Arc<CommittedBlock>> = LazyLock::new(|| {
+    let parent = &BLOCKS.last().unwrap().record.header;
+    let transfers =
+        Vec::from_iter((0..6000).map(|_| CHAIN.sign_transfer(1, parent.time_ms.add_ms(1000))));
+    let create_batch = |(owner, transfers)| CHAIN.create_batch(owner, parent.time_ms, transfers);
+    CHAIN.commit_block(parent, (0..).zip(transfers.chunks(2000)).map(create_batch).collect()).into()
+});
+
 fn certify_header(header: &BlockHeader, signer_count: u16) -> CommitProof {
     let votes =
         CHAIN.sign_quorum(Phase::Commit, header, View(1), (0..signer_count).map(ValidatorIndex));
@@ -96,7 +105,8 @@ impl Host for MemoryHost {
     }
 
     fn store_block(&mut self, block: Arc<CommittedBlock>) {
-        let expected = &BLOCKS[block.record.header.height.0 as usize - 1];
+        let expected = BLOCKS.get(block.record.header.height.0 as usize - 1);
+        let expected = expected.unwrap_or_else(|| &LARGE_BLOCK);
         assert!(
             block.record == expected.record && block.batches == expected.batches,
             "a false block"
@@ -453,4 +463,36 @@ fn serving_stays_within_its_rate_however_much_is_requested() {
     let sent_mib = sent.map(|(_, message)| get_encoded_size(message)).sum::<usize>() >> 20;
     assert!((24..=32).contains(&sent_mib), "{sent_mib} MiB in one second");
     assert!(cluster.nodes[0].1.snapshot.is_some(), "a flooding peer starves no other");
+}
+
+#[test]
+fn a_large_block_arrives_over_links_of_one_megabit() {
+    let (height, mut host) = (LARGE_BLOCK.record.header.height, Cluster::new().nodes.remove(1).1);
+    let (mut synchronizer, mut now) = (Synchronizer::new(height, &host), MonotonicTime(1 << 40));
+    synchronizer.set_progress(Progress {
+        committed_height: height,
+        witnessed_height: height,
+        peer_heights: (1..4).map(|peer| (ValidatorIndex(peer), height)).collect(),
+        ..Progress::default()
+    });
+    let (deadline, mut in_flight) = (now + Duration::from_secs(60), Vec::new());
+    while !host.blocks.contains_key(&height) {
+        assert!(now < deadline, "the block was not fetched");
+        now = now + STEP;
+        synchronizer.make_progress(now, &mut host);
+        for (peer, request) in std::mem::take(&mut host.outbox) {
+            let SyncMessage::Request(SyncRequest::History { .. }) = request else { continue };
+            let record = SyncMessage::HistoryRecord(LARGE_BLOCK.record.clone().into());
+            let batches = LARGE_BLOCK.batches.iter().cloned().map(SyncMessage::HistoryBatch);
+            let mut arrival_at = now;
+            for message in [record].into_iter().chain(batches) {
+                arrival_at =
+                    arrival_at + Duration::from_micros(8 * get_encoded_size(&message) as u64);
+                in_flight.push((arrival_at, peer, message));
+            }
+        }
+        for (_, peer, message) in in_flight.extract_if(.., |(arrival_at, ..)| *arrival_at <= now) {
+            synchronizer.handle_message(now, peer, message, &mut host);
+        }
+    }
 }
