@@ -76,13 +76,13 @@ impl HistoryFetcher {
         progress: &Progress,
         host: &mut impl Host,
     ) {
-        if let Some(request) = &self.request {
-            if now >= request.get_deadline(self.halving_count) {
-                if request.partial_block.is_some() {
-                    self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
-                }
-                self.finish_request(now);
+        if let Some(request) = &self.request
+            && now >= request.get_deadline(self.halving_count)
+        {
+            if request.partial_block.is_some() {
+                self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
             }
+            self.finish_request(now);
         }
         if self.request.is_some() || now < self.next_request_at {
             return;

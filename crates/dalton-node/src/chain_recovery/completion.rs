@@ -135,8 +135,9 @@ impl VoteExchange {
         Ok(())
     }
 
-    /// Links to the keys that finished peers use. Until an update follows the recovery, a validator
-    /// that a prepared block removes can be the only one with the blocks, so it keeps its link.
+    /// Links to the keys that finished peers use. A validator that a prepared block rotates waits with
+    /// its old key until the recovery's proof exists. One that it removes can be the only one with the
+    /// blocks, so it keeps its link until an update follows the recovery.
     fn update_links(
         &self,
         config: &NodeConfig,
@@ -147,10 +148,12 @@ impl VoteExchange {
         let (membership, latest) =
             (&self.installation.local.membership, &chain.get_latest().validators);
         let linked = &membership.linked_context;
-        if self.list_new_proofs(chain).len() > self.list_changes().len() {
+        let (proof_count, change_count) =
+            (self.list_new_proofs(chain).len(), self.list_changes().len());
+        if proof_count > change_count {
             network
                 .set_validators(latest, &config.list_peer_addresses(chain, membership.index)?)?;
-        } else if chain.get_latest().configuration_number > linked.configuration_number {
+        } else if proof_count == change_count {
             let peers =
                 linked.validators.iter_entries().filter(|(index, _)| *index != membership.index);
             let keys = peers.filter_map(|(index, _)| Some((index, latest.get_public_key(index)?)));

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::UdpSocket;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
@@ -945,34 +946,81 @@ async fn a_late_installer_learns_the_addresses_of_its_peers_from_its_endpoints()
     cluster.assert_last_installer_votes().await;
 }
 
+impl Cluster {
+    /// Validators 0 to 2 install a recovery with a prepared rotation of validator 2. Returns the
+    /// proposal, their commit votes and the new key's file.
+    async fn install_prepared_rotation(
+        &mut self,
+    ) -> (RecoveryProposal, [RecoveryApproval; 3], PathBuf) {
+        let (key, key_file) = (PrivateKey::generate(), self.directory.path().join("new-key"));
+        files::save_private_key(&key_file, &key).unwrap();
+        let (index, public_key) = (ValidatorIndex(2), key.get_public_key());
+        let rotation = self.sign_update(ConfigurationChange::RotateKey { index, public_key });
+        self.prepare_without_commit(&rotation).await;
+        let proposal = self.propose_from_reports(0..3);
+        let find_new_key = |index| (index == 2).then_some(key_file.as_path());
+        let approvals = [0, 1, 2].map(|index| {
+            let (config, proposal) = (&self.configs[index], copy_file(&proposal));
+            let mut checked =
+                CheckedRecovery::check_proposal(config, proposal, Default::default()).unwrap();
+            find_new_key(index).inspect(|path| checked.add_new_key(path).unwrap());
+            checked.sign_approval(0).unwrap()
+        });
+        let commit_votes = [0, 1, 2].map(|index| {
+            let (config, proposal) = (&self.configs[index], copy_file(&proposal));
+            install_recovery(config, proposal, &approvals, find_new_key(index))
+                .unwrap()
+                .commit_votes
+        });
+        (proposal, commit_votes, key_file)
+    }
+
+    async fn join_starts(&mut self, starts: [JoinHandle<Result<Node, NodeError>>; 2]) {
+        wait_until(async || starts.iter().all(JoinHandle::is_finished)).await;
+        for (index, start) in starts.into_iter().enumerate() {
+            self.nodes[index] = Some(start.join().unwrap().unwrap());
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn waiting_validators_follow_the_only_finished_one_to_its_rotated_key() {
     let mut cluster = Cluster::create(4, |_| {});
-    let (key, key_file) = (PrivateKey::generate(), cluster.directory.path().join("new-key"));
-    files::save_private_key(&key_file, &key).unwrap();
-    let (index, public_key) = (ValidatorIndex(2), key.get_public_key());
-    let rotation = cluster.sign_update(ConfigurationChange::RotateKey { index, public_key });
-    cluster.prepare_without_commit(&rotation).await;
-    let proposal = cluster.propose_from_reports(0..3);
-    let find_new_key = |index| (index == 2).then_some(key_file.as_path());
-    let approvals = [0, 1, 2].map(|index| {
-        let (config, proposal) = (&cluster.configs[index], copy_file(&proposal));
-        let mut checked =
-            CheckedRecovery::check_proposal(config, proposal, Default::default()).unwrap();
-        find_new_key(index).inspect(|path| checked.add_new_key(path).unwrap());
-        checked.sign_approval(0).unwrap()
-    });
-    let commit_votes = [0, 1, 2].map(|index| {
-        let (config, proposal) = (&cluster.configs[index], copy_file(&proposal));
-        install_recovery(config, proposal, &approvals, find_new_key(index)).unwrap().commit_votes
-    });
+    let (proposal, commit_votes, key_file) = cluster.install_prepared_rotation().await;
     cluster.install_proposal(2, &proposal, &commit_votes).unwrap();
     cluster.configs[2].key_file = key_file;
     cluster.start_node(2, None);
+    cluster.join_starts([0, 1].map(|index| cluster.spawn_start(index))).await;
+    cluster.commit_transfers(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_validators_keep_the_old_key_of_a_rotation_that_only_an_absent_one_has_committed() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let (proposal, _, key_file) = cluster.install_prepared_rotation().await;
+    let (chain, header) = (&cluster.chain, proposal.headers[proposal.headers.len() - 2].clone());
+    let mut configuration = Configuration { number: 1, ..chain.context.get_configuration() };
+    configuration.validators[2].as_mut().unwrap().public_key =
+        files::load_private_key(&key_file).unwrap().get_public_key();
+    let votes = chain.sign_quorum(Phase::Commit, &header, View(1), (0..4).map(ValidatorIndex));
+    let proof = CommitProof { descendants: Vec::new(), votes: votes.into() };
+    let checkpoint =
+        vec![ConfigurationProof { block: CertifiedHeader { header, proof }, configuration }];
+    let path = cluster.directory.path().join("checkpoint.json");
+    files::save_checkpoint(&path, &Genesis { checkpoint, ..chain.genesis.clone() }).unwrap();
+    cluster.configs[3].genesis_file = path;
+    cluster.start_node(3, None);
     let starts = [0, 1].map(|index| cluster.spawn_start(index));
-    wait_until(async || starts.iter().all(JoinHandle::is_finished)).await;
-    for (index, start) in starts.into_iter().enumerate() {
-        cluster.nodes[index] = Some(start.join().unwrap().unwrap());
-    }
+    // Validator 3 answers their requests with the rotation's proof.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let old_key_start = cluster.spawn_start(2);
+    wait_until(async || old_key_start.is_finished()).await;
+    let result = old_key_start.join().unwrap();
+    assert!(matches!(result, Err(NodeError::KeyReplaced { .. })), "{:?}", result.err());
+    cluster.configs[2].key_file = key_file;
+    let new_key_start = cluster.spawn_start(2);
+    cluster.join_starts(starts).await;
+    cluster.nodes[2] = Some(new_key_start.join().unwrap().unwrap());
     cluster.commit_transfers(1).await;
 }
