@@ -19,12 +19,15 @@ from dalton_ledger import (
     Committed,
     Endpoint,
     Expired,
+    OperationFile,
     PrivateKey,
     Scopes,
     Transaction,
     UnavailableError,
+    _native,
     save_key,
 )
+from dalton_ledger.codec import format_json
 from dalton_ledger.events import BidderSettled, BidsRevoked
 from dalton_ledger.operations import (
     AnnounceAuction,
@@ -33,6 +36,7 @@ from dalton_ledger.operations import (
     RemoveKey,
     SubmitBid,
     Transfer,
+    WithdrawBid,
 )
 
 from .cluster import BID, DAY_MS, Cluster, create_terms, fetch_json, start_cluster, wait_until
@@ -390,3 +394,20 @@ def test_stream_that_is_behind_leaves_a_validator_that_keeps_the_block_pace(
     with connect_reader(cluster, None, throttle_stream, list_validators(cluster)) as reader:
         assert len(list(islice(reader.stream_blocks(1), block_count))) == block_count
         assert throttled_count < block_count - 10
+
+
+def test_repeated_proposal_for_an_unknown_auction_hides_no_block(
+    cluster: Cluster, client: Client
+) -> None:
+    proposal = client.propose_operation(cluster.bob.account, WithdrawBid(bytes(32), 0))
+    files = format_json((proposal.with_approval(cluster.bob),), tuple[OperationFile, ...])
+    # The two ids differ in their expiry.
+    for offset_ms in 31_000, 0:
+        encoding = _native.create_approved_transaction(files, client.get_time_ms() + offset_ms)
+        (outcome,) = client.submit_transactions([Transaction.from_bytes(encoding)])
+    assert isinstance(outcome, Committed)
+    assert outcome.result == "proposal_already_executed"
+    wait_for_validators(cluster, outcome.height)
+    token = cluster.run_command("token", "--key=operator.key", "--validator=0")["token"]
+    path = f"/v1/blocks/{outcome.height}/transactions"
+    wait_until(partial(fetch_json, list_validators(cluster)[0], path, token))

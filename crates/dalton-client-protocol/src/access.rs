@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{AuctionId, LedgerEvent, Operation, PublicKey, Transaction, TransactionResult};
+use dalton_types::{
+    AuctionId, LedgerEvent, Operation, PublicKey, Transaction, TransactionResult, is_auction_event,
+};
 
 use crate::{Query, Reply, Request, StateAnswer, StateQuery, Statement, compute_possession_proof};
 
@@ -266,7 +268,7 @@ impl View {
 fn find_book(transaction: &Transaction, result: TransactionResult) -> Option<AuctionId> {
     match transaction.get_body().operation {
         Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
-            (result != TransactionResult::UnknownAuction).then_some(auction_id)
+            is_auction_event(auction_id, transaction, result).then_some(auction_id)
         }
         _ => None,
     }

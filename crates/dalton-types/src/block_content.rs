@@ -241,7 +241,12 @@ pub fn verify_block_time(
     is_derived.then_some(()).ok_or(ContentError::WrongTime(header.time_ms))
 }
 
-fn is_auction_event(id: AuctionId, transaction: &Transaction, result: TransactionResult) -> bool {
+/// Returns whether `transaction` is a bid or withdrawal that has reached the auction `id`.
+pub fn is_auction_event(
+    id: AuctionId,
+    transaction: &Transaction,
+    result: TransactionResult,
+) -> bool {
     match transaction.get_body().operation {
         Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
             // Neither reaches the auction. A bid can precede the auction's creation in one block.

@@ -90,6 +90,7 @@ async fn a_stream_passes_the_last_block_of_archives_that_lag_beyond_the_retentio
     expected.extend(fixture.commit_transfers(1, 0).await);
     fixture.wait_for_pruning().await;
 
+    (0..2).for_each(|index| fixture.stop_archive(index));
     let cluster = &mut fixture.cluster;
     (0..VALIDATOR_COUNT).for_each(|index| cluster.stop_node(index));
     for config in &mut cluster.configs {
@@ -97,6 +98,7 @@ async fn a_stream_passes_the_last_block_of_archives_that_lag_beyond_the_retentio
         config.emulation.get_or_insert_default().source_clock.offset_ms = offset_ms.into();
     }
     cluster.start_nodes(0..VALIDATOR_COUNT).await;
+    (0..2).for_each(|index| fixture.start_archive(index));
     let block_count = FIRST_PRUNING_HEIGHT.0 + 3 * PRUNING_INTERVAL_BLOCKS;
     fixture.cluster.wait_for_height(0, fixture.get_tip().await.add_blocks(block_count)).await;
     let mut stream = fixture.client.stream_account(fixture.get_sender(), Timestamp(0).into());
