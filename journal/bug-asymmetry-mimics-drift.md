@@ -84,7 +84,12 @@ with each shift, one down and one up, so the interval keeps its width. Both pass
 | Oscillation by ±10 ms throughout 58 minutes of drift | 12 | **212** | **196** |
 
 The last row is a flaw of the rate test itself. A fast movement counts as a shift with its whole length, including the drift meanwhile, so constant movement hides all drift.
-Counting only the excess over 111 ppm would leave 55 ms of the symptom's 100 ms undetected, and was not built.
+
+**Counting only the excess over 111 ppm, built and not kept.** Each link summed the signed excess of every 10 s, and lowered both minimums by that sum. The shift at 1,000 ppm then passed, and the one at 200 ppm still left a clock 98.5 ms off.
+Nine other tests failed. Under true drift, the spread rose to 193 ms after an outage that ends with queueing, and as much while delays oscillate.
+
+**The proof also covers a fast shift, once it has lasted.** Let execution 2 move the delays at once by `x`. In execution 1, let them move by `x` at the same moment, and return at the rate at which the sources drift.
+The messages are again the same. After `20,000 x`, execution 1 has its original delays and the whole drift. So a rate test can only postpone the error, or lose the spread.
 
 **Tests.** Each passing test in `dalton-clock/tests/mesh/mixed_faults.rs` was seen to fail with the rate test or one of these variants. The sweep there runs the first 40 seeds.
 

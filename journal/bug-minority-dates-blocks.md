@@ -34,6 +34,22 @@ Counting the bids is right, so `median_accuracy` now treats the blocks of that p
 It compares such a block with the median of the honest cutoff votes, by the same limit, and fails if the close is `complete`. A block with fewer votes still fails, like that of chaos seed 5051.
 `majority-paused-at-cutoff.toml` now passes, and `cutoff_block_with_s_minus_2f_votes_is_judged_by_their_median_and_must_not_be_complete` shows each way in which the check can fail.
 
+The guarantee has since regained its original statement. `minority_time_error_max_ms` reports the whole error of those blocks, and is expected to fail in
+`majority-paused-at-cutoff.toml` (555 ms) and `liars-complete-pinned-close.toml` (2,150 ms).
+
+## Calling the close missed, built and not kept
+
+An auction that can be extended loses no bid at a `missed` close. So I raised the stake that a cutoff's block and a pinned close need, in the simulator:
+
+| Stake | `majority-paused-at-cutoff` | `liars-complete-pinned-close` | `cutoff-attack-paused` |
+| --- | --- | --- | --- |
+| `S - 2f`, as shipped | Error 555 ms | Error 2,150 ms | No extension |
+| A majority | No error | Error 2,000 ms | **All 14 cutoffs are extended** |
+| A quorum | No error | No error, but **2 accepted bids are late** | **All 14 cutoffs are extended** |
+
+Only a quorum ensures that most of the honest stake has voted. Liars that withhold their votes then need one late validator to move a cutoff, and to admit bids after the announced one.
+That is worse than a block whose time a minority has read correctly. After the last extension the error or the loss would return.
+
 ## A pinned close
 
 No promise requires these blocks, because the cutoff's close is `missed`. They exist so that [accepted bids count](bug-abandoned-closes-drop-bid.md). The leader cannot avoid only the failing ones:
