@@ -30,8 +30,9 @@ So for wrong sources that are over 2 s slow, the bound of 50 ms requires the ste
 For fast ones no promise forbids it, but stopping one validator for maintenance would then date blocks ahead for good. No fix was built.
 `known_issue_byzantine_validator_and_the_last_measurement_of_a_stopped_one_keep_the_old_time` is expected to fail.
 
-In one of 12,000 new histories, two wrong sources and such a measurement held the undisciplined clocks 800 ms off, and the only disciplined validator was penalized:
-`known_issue_last_measurement_of_a_stopped_validator_convicts_an_accurate_one`. Ending the signing of a clock that cannot join a quorum would avoid the penalty, but liars could then fake that quorum to stop commits. It was not built.
+**A disagreement outlasted the repair (fixed).** In one of 12,000 new histories, the only disciplined validator was penalized with no liar. The others had recorded a disagreement with a validator that then stopped.
+Only a disciplined source cleared such a record, so with two wrong sources it kept the repaired, undisciplined clocks 800 ms off. A movement of the own source by over 40 ms plus drift now clears it too.
+`repair_ends_the_disagreement_with_a_stopped_validator` failed before.
 
 **Tests** in `dalton-clock/tests/mesh`: those of `repairs.rs`, and `clocks_are_accurate_10_s_after_the_repair_of_any_source_history`, which draws steps, slews, boots, error bounds, crashes and liars.
 11 of the first 1,500 seeds missed the 50 ms before, and none of 3,000 that guided no fix fails now. `anchor_does_not_move_a_clock_with_a_lifted_cap_beyond_the_source_range` expected an error of 700 to 752 ms, and now gets 388.

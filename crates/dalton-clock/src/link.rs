@@ -10,7 +10,7 @@
 
 use dalton_types::MonotonicTime;
 
-use crate::cap::MAX_SOURCE_ERROR;
+use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
 use crate::delay_shifts::DelayShifts;
 use crate::gap_check::GapCheck;
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, SECOND, saturate_to_i64};
@@ -150,6 +150,8 @@ pub(crate) struct Link {
     estimate_jump: Nanoseconds,
     /// The proven offset of the peer's source from this validator's, as both were at the last exchange.
     pub exchanged_source_offset: Nanoseconds,
+    /// This validator's source minus its monotonic clock when the peer's `SourceRecord` was last updated.
+    pub recorded_own_source: Option<Sample>,
     /// The peer's source as an earlier process measured it. The first exchange replaces it.
     restored_source: Option<Sample>,
     /// The estimated length of a stop of this validator's monotonic clock, and when a probe showed it.
@@ -176,6 +178,12 @@ impl Link {
 
     pub fn is_peer_not_attesting(&self, now: MonotonicTime) -> bool {
         self.is_fresh(now) && !self.may_peer_be_attesting
+    }
+
+    /// Returns whether this validator's source has since moved by more than its error and drift explain.
+    pub fn is_record_outdated(&self, own: ClockOffsets, now: MonotonicTime) -> bool {
+        let bounds = self.recorded_own_source.and_then(|it| it.extrapolate_bounds(now, u64::MAX));
+        bounds.is_some_and(|bounds| proves_disagreement(bounds.shift_by(-own.source)))
     }
 
     /// Forgets everything that was measured against this validator's previous session.

@@ -24,7 +24,7 @@ use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
 use crate::cap::{BASE_CAP, Cap, MAX_HONEST_SPREAD, has_recorded_witness, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
-use crate::link::{ClockOffsets, Link, Measurement, has_delayed_echo};
+use crate::link::{ClockOffsets, Link, Measurement, Sample, has_delayed_echo};
 use crate::probe::{Dispute, Probe};
 use crate::source_record::SourceRecord;
 use crate::source_slew::SourceSlew;
@@ -570,11 +570,15 @@ impl Clock {
         has_quorum: bool,
         now: ClockReading,
     ) {
-        let was_disputed = self.is_source_disputed();
+        let (was_disputed, own) = (self.is_source_disputed(), self.get_own_offsets(now));
         for (peer, measurement) in measurements {
             let (record, link) =
                 (&mut self.sources[peer.to_usize()], &mut self.links[peer.to_usize()]);
             record.record_measurement(measurement, now.source);
+            link.recorded_own_source = Some(Sample {
+                bounds: Interval::from_point(own.source),
+                taken_at: now.monotonic.0.into(),
+            });
             let bounds = record.narrow_bounds(measurement.source_bounds);
             if link.gap_check.detect_shift(bounds, measurement, link.reachable_since, now.monotonic)
             {
@@ -586,10 +590,12 @@ impl Clock {
             // A source was repaired during the outage. The peers' disputes may predate that.
             self.sources.iter_mut().for_each(|source| source.is_disputed = false);
         }
-        if has_quorum && is_disciplined(now) {
-            // The discipline may have ended a disagreement that an unreachable peer cannot retract.
-            let peers = self.sources.iter_mut().zip(&self.links);
-            for (source, _) in peers.filter(|(_, link)| !link.is_fresh(now.monotonic)) {
+        // A discipline or a repair may have ended a disagreement that an unreachable peer cannot retract.
+        for (source, link) in self.sources.iter_mut().zip(&self.links) {
+            if has_quorum
+                && !link.is_fresh(now.monotonic)
+                && (is_disciplined(now) || link.is_record_outdated(own, now.monotonic))
+            {
                 (source.is_disagreeing, source.is_disputed) = (false, false);
             }
         }

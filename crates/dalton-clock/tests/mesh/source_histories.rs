@@ -384,10 +384,9 @@ fn accurate_validator_joins_a_quorum_that_agrees_without_it() {
     check_repaired_history(66_652).unwrap();
 }
 
-/// Two wrong sources and the last measurement of a stopped validator lift the undisciplined caps. Those
-/// clocks stay 800 ms off, and the disciplined one cannot follow them.
+/// Two wrong sources and that disagreement would lift the undisciplined caps. Those clocks would stay
+/// 800 ms off, where the disciplined one cannot follow them.
 #[test]
-#[should_panic(expected = "no_false_penalty: accurate validator 4 is penalized")]
-fn known_issue_last_measurement_of_a_stopped_validator_convicts_an_accurate_one() {
+fn repair_ends_the_disagreement_with_a_stopped_validator() {
     check_repaired_history(74_191).unwrap();
 }
