@@ -16,6 +16,7 @@ With two sources on each side, the source range allowed both times.
 and forgets it once those of a quorum have not. The outcome is then as if the missing validators had been running. Both rules select within the cap and the source range, so accurate sources still bound the error.
 
 The rule of the last block remains for machines that have rebooted. It now needs the *median* to be behind, and a time that passes the last block by less than the wait that it saves.
+It also applies only for 3 s after a peer's return. Without that, a new seeded history jumped by 50 s when two wrong sources reached the last block during a wait.
 
 **Failed attempt.** Deleting that rule passed every earlier test, but left the clocks an hour slow if the two sources stepped at a reboot.
 Rejected on paper: a returning validator that insists on its stored time, which is wrong after the others have slewed.

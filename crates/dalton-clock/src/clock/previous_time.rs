@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use dalton_types::{ClockReading, MonotonicTime, ValidatorIndex};
 
-use super::Clock;
 use super::source_steps::MAX_LEAP_CORRECTION;
+use super::{ALIGNMENT_TIMEOUT, Clock};
 use crate::cap::MAX_HONEST_SPREAD;
 use crate::interval::{Interval, MILLISECOND, Nanoseconds};
 use crate::link::{Measurement, Sample};
@@ -76,8 +76,8 @@ impl Clock {
         Interval { lower: allowed_moves.clamp_value(min_move), ..allowed_moves }
     }
 
-    /// Replaces a previous time that reboots have lost. If the median of `survey` is far behind the last
-    /// block, selects the time in `allowed_moves` at which the sources of more than `f` stake let commits resume.
+    /// Replaces a previous time that reboots have lost. If a peer returns while the median of `survey` is far
+    /// behind the last block, selects the time in `allowed_moves` at which the sources of more than `f` stake let commits resume.
     /// Those sources may be faulty, so that time must be nearer to the last block than the median is.
     pub(super) fn advance_past_last_block(
         &self,
@@ -90,7 +90,11 @@ impl Clock {
         let block_time = Nanoseconds::from(self.committed.time_ms.0) * MILLISECOND;
         let block_offset = block_time - Nanoseconds::from(self.read(now).corrected.0);
         let halt_duration = block_offset - survey.find_median();
-        if halt_duration <= MAX_LEAP_CORRECTION {
+        let has_returned_peer = measurements.iter().any(|(peer, _)| {
+            let reachable_since = self.links[peer.to_usize()].reachable_since;
+            now.monotonic < reachable_since + ALIGNMENT_TIMEOUT + REVERSAL_DURATION
+        });
+        if halt_duration <= MAX_LEAP_CORRECTION || !has_returned_peer {
             return allowed_moves;
         }
         let witnessed = self.find_witnessed_source(measurements) + own.source - own.corrected;

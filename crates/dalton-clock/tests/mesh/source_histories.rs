@@ -375,7 +375,7 @@ fn clocks_join_a_majority_that_signs_nothing() {
 
 #[test]
 fn no_clock_steps_to_a_later_source_while_commits_wait_for_the_last_block() {
-    check_unrepaired_history(54_571).unwrap();
+    [54_571, 104_885].into_iter().try_for_each(check_unrepaired_history).unwrap();
 }
 
 /// Five of seven clocks agree outside of the trimmed range of the sources.
