@@ -19,6 +19,7 @@ The rule of the last block remains for machines that have rebooted. It now needs
 It also applies only for 3 s after a peer's return. Without that, a new seeded history jumped by 50 s when two wrong sources reached the last block during a wait.
 
 **Failed attempt.** Deleting that rule passed every earlier test, but left the clocks an hour slow if the two sources stepped at a reboot.
+The first version checked for that quorum only a second after the step. In one of 6,000 new histories a source jumped meanwhile, one clock returned alone, and its validator was penalized.
 Rejected on paper: a returning validator that insists on its stored time, which is wrong after the others have slewed.
 
 **Cost.** After a backward repair that one honest source misses, `f` liars can return the clocks to the old time until a quorum of repaired sources has been reachable. If they show that to one validator only, it is ahead for up to 3 s.

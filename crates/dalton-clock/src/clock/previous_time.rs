@@ -29,15 +29,18 @@ pub(super) struct PreviousTime {
 
 impl Clock {
     /// Call this after a backward step from `previous_offset`, which is corrected minus monotonic time.
-    /// A time that reachable sources confirm was left for another reason than the missing validators.
+    /// A time that the reachable sources confirm or refute does not depend on the missing validators.
     pub(super) fn record_previous_time(
         &mut self,
         previous_offset: Nanoseconds,
         measurements: &[(ValidatorIndex, Measurement)],
         now: ClockReading,
     ) {
-        let witnessed = self.get_own_offsets(now).source + self.find_witnessed_source(measurements);
-        if self.previous_time.is_none() && witnessed < previous_offset - MAX_HONEST_SPREAD {
+        let min_offset = previous_offset - self.get_own_offsets(now).source - MAX_HONEST_SPREAD;
+        if self.previous_time.is_none()
+            && self.find_witnessed_source(measurements) < min_offset
+            && !self.has_quorum_before(min_offset, measurements)
+        {
             let bounds = Interval::from_point(previous_offset);
             let sample = Sample { bounds, taken_at: now.monotonic.0.into() };
             self.previous_time = Some(PreviousTime { sample, reversal_end: None });
@@ -53,13 +56,11 @@ impl Clock {
         now: ClockReading,
     ) -> Interval {
         let Some(previous) = self.previous_time else { return allowed_moves };
-        let (validators, own) = (&self.context.validators, self.get_own_offsets(now));
+        let own = self.get_own_offsets(now);
         let bounds = (previous.sample.extrapolate_bounds(now.monotonic, u64::MAX))
             .map_or_else(Interval::default, |bounds| bounds.shift_by(-own.source));
         let min_offset = bounds.lower - MAX_HONEST_SPREAD;
-        let opposing = self.iter_source_estimates(measurements);
-        let opposing = opposing.filter(|(_, estimate)| estimate.lower < min_offset);
-        if validators.sum_stake(opposing.map(|(index, _)| index)) >= validators.get_quorum_stake()
+        if self.has_quorum_before(min_offset, measurements)
             || previous.reversal_end.is_some_and(|end| now.monotonic >= end)
         {
             self.previous_time = None;
@@ -103,6 +104,17 @@ impl Clock {
             true => Interval { lower, ..allowed_moves },
             false => allowed_moves,
         }
+    }
+
+    /// Returns whether the sources of a quorum are before this validator's source plus `offset`.
+    fn has_quorum_before(
+        &self,
+        offset: Nanoseconds,
+        measurements: &[(ValidatorIndex, Measurement)],
+    ) -> bool {
+        let validators = &self.context.validators;
+        let earlier = self.iter_source_estimates(measurements).filter(|(_, it)| it.lower < offset);
+        validators.sum_stake(earlier.map(|(index, _)| index)) >= validators.get_quorum_stake()
     }
 
     /// Returns the latest time that the sources of more than `f` stake have reached, minus this validator's source.

@@ -390,3 +390,8 @@ fn accurate_validator_joins_a_quorum_that_agrees_without_it() {
 fn repair_ends_the_disagreement_with_a_stopped_validator() {
     check_repaired_history(74_191).unwrap();
 }
+
+#[test]
+fn backward_step_that_a_quorum_of_sources_has_made_is_never_reverted() {
+    check_repaired_history(201_810).unwrap();
+}
