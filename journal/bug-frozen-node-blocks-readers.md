@@ -9,6 +9,8 @@ A stream or an archive query waits 3 s for the first frame. A node that misses t
 
 The first version passed the testers' scripts, but a test of all readers showed that a denial still waited for the frozen archive without end. A denial now suffices too.
 
-**Tests.** `test_pruned_events_need_only_one_archive`, `test_pruned_events_do_not_wait_for_a_frozen_node`, `test_statement_omits_a_frozen_archive`, `test_new_block_stream_leaves_a_frozen_validator`, `test_pruning_and_frozen_nodes_change_no_answer`.
+**Tests.** `test_pruned_events_need_only_one_archive`, `test_pruned_events_do_not_wait_for_a_frozen_node`, `test_statement_asks_a_frozen_archive_once`, `test_new_block_stream_leaves_a_frozen_validator`, `test_pruning_and_frozen_nodes_change_no_answer`.
+
+The length of a wait shows only in time. So these tests repeat after a timeout, each time with a new client, which the old code never let succeed.
 
 **Cost.** While every honest archive fails, a lying one can omit a pruned event or deny a read. Before, the lookup timed out.

@@ -1,5 +1,7 @@
 """Private reads, with pruned history and with nodes that fail, freeze or lie."""
 
+import socket
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
@@ -101,17 +103,16 @@ def fetch_past_time_ms(cluster: Cluster, client: Client) -> int:
     return transfer.time_ms
 
 
-def try_read(read: Callable[[], object]) -> bool:
-    try:
-        read()
-    except UnavailableError:
-        return False
-    return True
-
-
 def wait_for_read(read: Callable[[], object]) -> None:
-    """A loaded host can exceed the timeout of `read`. Waiting for a faulty node always does."""
-    wait_until(partial(try_read, read))
+    """Repeats `read` after a timeout, which a loaded host causes at times and a stall always."""
+
+    def try_read() -> bool:
+        with suppress(UnavailableError):
+            read()
+            return True
+        return False
+
+    wait_until(try_read)
 
 
 @pytest.mark.parametrize("cause", ["archive_url_without_key", "proxy_drops_token"])
@@ -278,24 +279,38 @@ def test_pruned_events_do_not_wait_for_a_frozen_node(
     wait_for_read(read_block)
 
 
-def test_statement_omits_a_frozen_archive(cluster: Cluster, client: Client) -> None:
+@pytest.mark.parametrize("running_count", [5, 4])
+def test_statement_asks_a_frozen_archive_once(
+    cluster: Cluster, client: Client, running_count: int
+) -> None:
     account, from_ms = cluster.alice.account, fetch_past_time_ms(cluster, client)
-    with create_frozen_node(None) as frozen:
-        for running in cluster.endpoints[:-1], list_validators(cluster):
-            with Client(
-                cluster.genesis, [*running, frozen], key=cluster.alice, timeout_s=8
-            ) as reader:
-                wait_for_read(lambda: reader.get_statement(account, from_ms))
+
+    def read_statement() -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            frozen = Endpoint(None, f"http://127.0.0.1:{listener.getsockname()[1]}")
+            endpoints = [*cluster.endpoints[:running_count], frozen]
+            with Client(cluster.genesis, endpoints, key=cluster.alice, timeout_s=8) as reader:
+                reader.get_statement(account, from_ms)
+            listener.setblocking(False)
+            listener.accept()[0].close()
+            with pytest.raises(BlockingIOError):
+                listener.accept()
+
+    wait_for_read(read_statement)
 
 
 def test_new_block_stream_leaves_a_frozen_validator(cluster: Cluster, client: Client) -> None:
     height = client.get_height()
-    with create_frozen_node(0) as frozen:
-        endpoints = [frozen, *list_validators(cluster)[1:]]
-        with Client(
-            cluster.genesis, endpoints, timeout_s=8, round_trips_s=EQUAL_ROUND_TRIPS_S
-        ) as reader:
-            wait_for_read(lambda: next(reader.stream_blocks(height)))
+
+    def read_block() -> None:
+        with create_frozen_node(0) as frozen:
+            endpoints = [frozen, *list_validators(cluster)[1:]]
+            with Client(
+                cluster.genesis, endpoints, timeout_s=8, round_trips_s=EQUAL_ROUND_TRIPS_S
+            ) as reader:
+                next(reader.stream_blocks(height))
+
+    wait_for_read(read_block)
 
 
 def test_lying_validator_does_not_throttle_a_statement(cluster: Cluster, client: Client) -> None:
@@ -306,6 +321,7 @@ def test_lying_validator_does_not_throttle_a_statement(cluster: Cluster, client:
     client.submit_transactions(transfers)
     lines = client.get_statement(account, 0).lines
     assert len(lines) >= 400
+    has_passed_all_entries = threading.Event()
 
     def send_empty_pages(request: Request) -> Iterator[bytes]:
         """Each page passes one more entry."""
@@ -314,19 +330,17 @@ def test_lying_validator_does_not_throttle_a_statement(cluster: Cluster, client:
             cursor = encode_u64(time_ms) + skipped_count.to_bytes(4, "little")
             yield from request.create_reply(ACCOUNT_PAGE + bytes(4) + cursor + b"\0")
             time.sleep(0.025)
+        has_passed_all_entries.set()
 
     def throttle_stream(request: Request) -> Iterable[bytes]:
         is_throttled = (request.upstream.validator, request.kind) == (0, "account_stream")
         return send_empty_pages(request) if is_throttled else request.forward()
 
-    def read_statement() -> None:
-        validators = list_validators(cluster)
-        with connect_reader(cluster, cluster.reader, throttle_stream, validators, (), 6) as reader:
-            reader.get_statement(account, 0)
-
-    # If the host pauses the proxy, the client asks another validator. One success proves nothing.
-    results = (try_read(read_statement) for _ in range(20))
-    assert len(list(islice(filter(None, results), 10))) == 10
+    validators = list_validators(cluster)
+    for _ in range(10):
+        with connect_reader(cluster, cluster.reader, throttle_stream, validators) as reader:
+            assert reader.get_statement(account, 0).lines[: len(lines)] == lines
+        assert not has_passed_all_entries.is_set()
 
 
 def test_denial_of_a_key_follows_a_block_after_the_request(cluster: Cluster) -> None:
