@@ -1,6 +1,6 @@
 # The web page omitted auctions, showed wrong states and failed with private reads
 
-**Found by** an independent model tester, in Chromium. The page's tests used public reads, which hid the last five rows. They now all use private reads, and one uses TLS.
+**Found by** an independent model tester, in Chromium. The page's tests used public reads, which hid the last five rows. All but one now use private reads, and one uses TLS.
 
 | Showed as | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -33,12 +33,13 @@ BID_SHEETS = {
 class Cluster:
     directory: Path
     url: str = ""
+    read_access: str = "private"
 
     def run_command(self, command: str, *arguments: str) -> Any:
         process = subprocess.run(
             [str(TARGET_DIRECTORY / "debug" / "dalton"), *command.split(), *arguments, "--json"],
             cwd=self.directory,
-            env={"DALTON_GENESIS": "testnet/genesis.json", "DALTON_READ_ACCESS": "private"},
+            env={"DALTON_GENESIS": "testnet/genesis.json", "DALTON_READ_ACCESS": self.read_access},
             capture_output=True,
             text=True,
             timeout=TIMEOUT_S,
@@ -59,8 +60,8 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(directory: Path, options: str) -> Iterator[Cluster]:
-    cluster = Cluster(directory)
+def start_cluster(directory: Path, options: str, read_access: str = "private") -> Iterator[Cluster]:
+    cluster = Cluster(directory, read_access=read_access)
     try:
         cluster.url = cluster.run_command(f"testnet start {options}")["validators"][0]["http_url"]
         yield cluster
@@ -593,6 +594,23 @@ def test_refused_requests_wait_for_another_token(page: Page, cluster: Cluster) -
         assert refused_urls == []
     enter_token(page, cluster, "operator")
     expect(page.locator("#auction")).not_to_contain_text("needs a key")
+
+
+def test_public_reads_need_no_token(browser: Browser, tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--validators 1", "public") as cluster, browser.new_page() as page:
+        auction_id = cluster.create_auction("+10s")
+        bid = "auction bid --key testnet/bob.key --amount 100 --rate 4% --auction"
+        cluster.run_command(bid, auction_id)
+        command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 12.50"
+        transaction_id = cluster.run_command(command)["transaction_id"]
+        page.goto(f"{cluster.url}/#{transaction_id}")
+        expect(page.locator("#lookup")).to_contain_text("12.50")
+        save_certificate(page, cluster)
+        find_field(page, "Position").get_by_role("link").click()
+        expect(page.locator("#lookup li", has_text=transaction_id)).to_contain_text("Applied")
+        expect(page.locator("#auction .level")).to_have_count(1)
+        look_up_transaction(page, f"{auction_id}-0")
+        expect(find_field(page, "Borrowed")).to_have_text("100.00")
 
 
 def test_page_works_over_tls(browser: Browser, tmp_path: Path) -> None:
