@@ -16,4 +16,4 @@ Access now uses the audit's rule for what reaches an auction.
 **Cost.** An archive makes one lookup per unfinished auction.
 
 **Open.** Nothing records the auctioneer of an `announce_auction` after 1,024 later ones have closed, so auctioneers get `NotRetained` for its bids, and for the transactions of their blocks. An account that has lost the role gets a selection without
-its book from a validator that has evicted the auction but retains its blocks. Both need an index of auctioneers that outlives the state, which is a new stored format.
+its book from a validator that has evicted the auction but retains its blocks. Both need an index of auctioneers that outlives the state, which is a new stored format (`test_known_issue_auctioneer_loses_the_book_of_an_old_announced_auction`).

@@ -6,16 +6,21 @@ from pathlib import Path
 import pytest
 
 from dalton_ledger import (
+    AccessError,
     Client,
+    Committed,
     Expired,
+    Scopes,
     Transaction,
+    UnavailableError,
 )
-from dalton_ledger.operations import Transfer
+from dalton_ledger.operations import AnnounceAuction, SubmitBid, Transfer
 
 from .cluster import DAY_MS, Cluster, start_cluster, wait_until
 from .proxy import ACCOUNT_PAGE, Request, connect_through_proxies
-from .readers import connect_reader, wait_for_archives
+from .readers import add_key, connect_reader, wait_for_archives
 from .test_commands import run_process
+from .test_private_reads import connect_through_buffering_proxy
 
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
@@ -94,3 +99,65 @@ def test_known_issue_approver_cannot_see_the_amount_of_a_bid(
         assert process.returncode == 0, process
     if "12,300.00" not in process.stdout:
         pytest.fail("`transaction approve` does not show the amount")
+
+
+@expect_failure(reason="an endless stream is one response")
+def test_known_issue_account_stream_stalls_behind_a_buffering_proxy(
+    cluster: Cluster, client: Client
+) -> None:
+    transfer = client.send_transfer(cluster.bob, cluster.alice.account, amount_cents=1)
+    with connect_through_buffering_proxy(cluster) as reader:
+        try:
+            next(reader.stream_account(cluster.alice.account, transfer.time_ms))
+        except UnavailableError as error:
+            pytest.fail(f"the stream delivers nothing: {error}")
+
+
+@expect_failure(reason="a node cannot tell a key without the scope from one that was removed")
+def test_known_issue_key_without_read_scope_is_denied_public_events(
+    cluster: Cluster, client: Client
+) -> None:
+    key = add_key(cluster, client, cluster.alice, Scopes(daily_transfer_limit_cents=1))
+    auction_id = cluster.create_auction(client, DAY_MS // 8)
+    client.cancel_auction(cluster.operator, auction_id)
+    height = client.wait_for_result(auction_id).certificate.block.header.height
+    with connect_reader(cluster, None, Request.forward) as reader:
+        assert next(reader.stream_blocks(height)).events
+    with connect_reader(cluster, key, Request.forward) as reader:
+        try:
+            next(reader.stream_blocks(height))
+        except AccessError as error:
+            pytest.fail(f"the key gets less than no key does: {error}")
+
+
+@expect_failure(reason="only the state records the auctioneer of an announced auction")
+def test_known_issue_auctioneer_loses_the_book_of_an_old_announced_auction(tmp_path: Path) -> None:
+    with (
+        start_cluster(tmp_path, "--validators", 1) as cluster,
+        Client(cluster.genesis, cluster.endpoints, key=cluster.operator, timeout_s=120) as client,
+    ):
+
+        def announce_auctions(count: int) -> list[Transaction]:
+            announcement = AnnounceAuction(0, client.get_time_ms() // 50 * 50 + 10_000)
+            transactions = client.sign_transactions(cluster.operator, [announcement] * count)
+            client.submit_transactions(transactions)
+            return transactions
+
+        def is_in_state(auction_id: bytes) -> bool:
+            (outcome,) = client.submit_transactions(
+                client.sign_transactions(cluster.bob, [SubmitBid(auction_id, 0, 1, b"bid")])
+            )
+            bids.append(outcome)
+            return not isinstance(outcome, Committed) or outcome.result != "unknown_auction"
+
+        bids: list[object] = []
+        while not is_in_state(auction_id := announce_auctions(1)[0].id[-32:]):
+            pass
+        bid = bids[-1]
+        assert isinstance(bid, Committed)
+        assert isinstance(client.get_transaction(bid.id), Committed)
+        wait_until(lambda: announce_auctions(256) and not is_in_state(auction_id), timeout_s=900)
+        try:
+            client.get_transaction(bid.id)
+        except UnavailableError as error:
+            pytest.fail(f"the auctioneer cannot read a retained bid: {error}")

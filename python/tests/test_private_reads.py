@@ -4,7 +4,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from http.client import HTTPConnection
@@ -196,8 +196,9 @@ def test_validator_denies_no_key_at_a_height_that_it_lacks(cluster: Cluster) -> 
     assert fetch_lagging_reply(PrivateKey.generate()).startswith(HEIGHT_NOT_REACHED)
 
 
-def test_statement_passes_a_buffering_proxy(cluster: Cluster, client: Client) -> None:
-    account, validators = cluster.alice.account, list_validators(cluster)
+@contextmanager
+def connect_through_buffering_proxy(cluster: Cluster) -> Iterator[Client]:
+    validators = list_validators(cluster)
 
     def buffer_response(handler: BaseHTTPRequestHandler) -> None:
         """The first path segment selects the validator. A response that stays open is dropped."""
@@ -215,14 +216,17 @@ def test_statement_passes_a_buffering_proxy(cluster: Cluster, client: Client) ->
         handler.end_headers()
         handler.wfile.write(body)
 
-    from_ms = fetch_past_time_ms(cluster, client)
-    client.get_statement(account, from_ms)
     with start_http_server(buffer_response) as url:
         endpoints = [Endpoint(index, f"{url}/{index}") for index in range(len(validators))]
-        with Client(cluster.genesis, endpoints, key=cluster.alice) as reader:
-            assert reader.get_account(account)
         with Client(cluster.genesis, endpoints, key=cluster.alice, timeout_s=8) as reader:
-            wait_for_read(lambda: reader.get_statement(account, from_ms))
+            wait_for_read(lambda: reader.get_account(cluster.alice.account))
+            yield reader
+
+
+def test_statement_passes_a_buffering_proxy(cluster: Cluster, client: Client) -> None:
+    from_ms = fetch_past_time_ms(cluster, client)
+    with connect_through_buffering_proxy(cluster) as reader:
+        wait_for_read(lambda: reader.get_statement(cluster.alice.account, from_ms))
 
 
 def sign_expired_transfer(cluster: Cluster, client: Client) -> Transaction:
