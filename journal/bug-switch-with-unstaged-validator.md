@@ -8,6 +8,8 @@
 
 **Rejected.** The same rule in the ledger: one lost or lying validator could then cancel every schedule.
 
+**A fault of the fix,** which an independent model tester found on processes. The check left a release that too few had staged to the ledger, where a report in flight could reach the threshold first. It now refuses that too, as `an_unusable_or_withdrawn_binary_does_not_count_for_a_switch` shows.
+
 **Test.** `a_validator_without_the_release_loses_nothing_and_catches_up_once_it_is_staged` now expects the refusal first.
 
 **Cost.** An upgrade with a validator down needs `--force`, or its stake set to 0. A program that submits the update itself gets no check.

@@ -212,10 +212,6 @@ fn check_staging(
     release: Release,
 ) -> Result<()> {
     let next = context.apply_update(update)?.validators;
-    // The ledger refuses a release that too few have staged, also with `--force`.
-    if state.sum_staged_stake(&next, release, Timestamp(0)) < next.get_upgrade_stake() {
-        return Ok(());
-    }
     let unstaged = next.iter_entries().filter(|(_, entry)| {
         let staged = state.find_staged(&entry.public_key);
         entry.stake.0 > 0 && staged.is_none_or(|staged| staged.release != release)

@@ -214,7 +214,8 @@ fn an_unusable_or_withdrawn_binary_does_not_count_for_a_switch() {
     let staged = workspace.get_path("testnet/validator-1/data/releases/staged/dalton");
     fs::File::options().write(true).open(staged).unwrap().write_all_at(b"damage", 4096).unwrap();
     fixture.wait_until_staged(&[0, 2, 3]);
-    assert_eq!(workspace.run_json(3, &submit)["result"], "release_not_staged");
+    workspace.assert_error(1, &submit, "validators [1] have not staged");
+    assert_eq!(workspace.run_json(3, &format!("{submit} --force"))["result"], "release_not_staged");
     fixture.stage_binary(2, "--remove");
     fixture.stage_binary(1, NEXT_BUILD);
     fixture.wait_until_staged(&[0, 1, 3]);
