@@ -8,6 +8,8 @@
 
 **Fix.** The restore ends before such blocks. `chain recover --archive` adds them as prepared blocks, refuses a plan without them, and names the missing child under `Loses`. The recovery so gives them new proofs. Catch-up ignores a proof whose descendant a recovery has discarded, since a finished window keeps the old one; no test covers that.
 
+A store and the validators that are restored from it later still serve that old proof. An independent model tester reached this state on processes, and showed that such a certificate made the next `propose` fail. It now ignores descendants that an earlier recovery may have discarded: `a_kept_block_whose_votes_are_for_a_discarded_child_permits_the_next_recovery`.
+
 **Rejected.** Keeping the old proof: every validator would serve a certified header of the discarded child for good.
 
 **Limit.** A validator's disk that ends there, and has also lost its log, still makes `propose` refuse. Its operator can empty it.

@@ -16,6 +16,8 @@
 
 **A fault of the fix.** The headers were first stored in `configurations/`, by another thread than the proofs. Both used that directory's one temporary file, and a validator failed in 1 of 200 runs of a cluster test. They now have their own directory: `proofs_and_ancestries_are_written_concurrently`.
 
+**A flaky test.** Once, a peer's proof arrived before the validator's start had returned, so the start itself failed with the expected error. The tests now accept it from either.
+
 **Tests.** In `cluster/chain_recovery.rs`: `a_validator_halts_if_a_recovery_has_replaced_a_block_below_the_recovery_block`, `a_validator_whose_last_block_is_kept_follows_a_recovery`, and `a_validator_halts_if_a_recovery_has_discarded_its_configuration`, which was an expected failure. In `dalton-consensus`: `a_block_that_a_known_recovery_may_have_discarded_is_not_accepted`.
 
 **Cost.** Two peer messages and one small file per recovery. A validator that passes a recovery by catch-up rebuilds its ledger once.

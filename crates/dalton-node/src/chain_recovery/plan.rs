@@ -8,7 +8,7 @@ use dalton_sealing::list_revealed_shares;
 use dalton_types::{
     Application, AuctionId, AuctionPhase, BlockHeader, BlockRecord, CertifiedHeader, ChainContext,
     ChainRecovery, Phase, RulesVersion, SealingKey, SealingState, SharedKey, ValidatorIndex,
-    VoidReason,
+    VoidReason, VoteTarget,
 };
 
 use super::execution::{PreparedBlock, get_block_id, get_parent_id};
@@ -70,8 +70,7 @@ impl LocalValidator {
         let configurations = self.membership.configurations.get_chain();
         let last_change = configurations.get_proofs().last().map(|proof| &proof.block);
         for block in last_blocks.chain(&evidence.certificates).chain(last_change) {
-            self.check_certificate(block)?;
-            surviving.committed.push(block.proof.votes.target);
+            surviving.committed.extend(self.check_certificate(block)?);
         }
         let (context, latest) =
             (self.ledger.get_context(), self.membership.configurations.get_latest());
@@ -144,17 +143,27 @@ impl LocalValidator {
         Ok(RecoveryPlan::new(Vec::new(), recovery, &last))
     }
 
-    /// Verifies `block`, and compares its headers with those that the ledger has passed.
-    fn check_certificate(&self, block: &CertifiedHeader) -> Result<()> {
+    /// Verifies `block`, and compares its headers with those that the ledger has passed. Returns the
+    /// target of its votes, unless an earlier recovery may have discarded that descendant.
+    fn check_certificate(&self, block: &CertifiedHeader) -> Result<Option<VoteTarget>> {
         let (chain, height) = (self.membership.configurations.get_chain(), block.header.height);
-        (chain.find_header_context(&block.header).and_then(|context| block.verify(context)))
+        let number = (chain.find_header_context(&block.header))
+            .and_then(|context| block.verify(context).map(|()| context.configuration_number))
             .map_err(|cause| RecoveryError::InvalidCertificate { height, cause })?;
-        for header in [&block.header].into_iter().chain(&block.proof.descendants) {
+        let recovery = chain.get_proofs().get(number as usize).filter(|end| end.is_recovery());
+        let is_kept = |header: &&BlockHeader| {
+            recovery.is_none_or(|end| {
+                end.covers_header(header) && !end.may_discard_height(header.height)
+            })
+        };
+        let descendants = Vec::from_iter(block.proof.descendants.iter().take_while(is_kept));
+        let is_target_kept = descendants.len() == block.proof.descendants.len();
+        for header in [&block.header].into_iter().chain(descendants) {
             if self.find_header(header.height)?.is_some_and(|stored| stored != *header) {
                 return Err(RecoveryError::ConflictingCertificate(header.height));
             }
         }
-        Ok(())
+        Ok(is_target_kept.then_some(block.proof.votes.target))
     }
 }
 

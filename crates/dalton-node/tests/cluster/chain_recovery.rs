@@ -106,6 +106,15 @@ impl Cluster {
         std::thread::spawn(move || Node::start(&config, options))
     }
 
+    /// A peer's proof can arrive before the start has returned, which then fails.
+    pub async fn run_until_failure(&mut self, index: usize) -> NodeError {
+        match self.spawn_start(index).join().unwrap() {
+            Ok(node) => self.nodes[index] = Some(node),
+            Err(error) => return error,
+        }
+        self.wait_for_failure(index).await
+    }
+
     /// Passes the commit votes on without a network, and returns them.
     pub fn approve_and_install(
         &self,
@@ -378,17 +387,15 @@ async fn a_validator_halts_if_a_recovery_has_discarded_its_committed_blocks() {
     let approvals = cluster.approve_and_install(0..3, &proposal);
     assert_refused(cluster.install_proposal(3, &proposal, &approvals), "discards it");
     cluster.start_nodes(0..3).await;
-    cluster.start_node(3, None);
-    let error = cluster.wait_for_failure(3).await.to_string();
+    let error = cluster.run_until_failure(3).await.to_string();
     assert!(error.contains("recovery has discarded it"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_halts_if_a_recovery_has_replaced_a_block_below_the_recovery_block() {
     let mut cluster = Cluster::recover_above_absent_validator(false).await;
-    cluster.start_node(3, None);
     let expected_cause = "block 1 is committed here, but an approved chain recovery has discarded";
-    let error = cluster.wait_for_failure(3).await.to_string();
+    let error = cluster.run_until_failure(3).await.to_string();
     assert!(error.contains(expected_cause), "{error}");
 
     // It needs no peer to remember that, and opens no client port.
@@ -796,8 +803,7 @@ async fn a_validator_halts_if_a_recovery_has_discarded_its_configuration() {
     (0..3).for_each(|index| cluster.delete_data_directory(index));
     cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
     cluster.start_nodes(0..3).await;
-    cluster.start_node(3, None);
-    let error = cluster.wait_for_failure(3).await.to_string();
+    let error = cluster.run_until_failure(3).await.to_string();
     assert!(error.contains("recovery has discarded it"), "{error}");
 }
 
@@ -839,8 +845,7 @@ async fn the_proofs_of_a_discarded_branch_do_not_extend_the_recovered_chain() {
     chain.append_proofs(&certificate.configurations).unwrap();
     assert!(chain.append_proofs(cluster.configurations.get_chain().get_proofs()).is_err());
 
-    cluster.start_node(3, None);
-    let error = cluster.wait_for_failure(3).await.to_string();
+    let error = cluster.run_until_failure(3).await.to_string();
     assert!(error.contains("recovery has discarded it"), "{error}");
     cluster.commit_transfers(1).await;
 }
@@ -1023,4 +1028,29 @@ async fn waiting_validators_keep_the_old_key_of_a_rotation_that_only_an_absent_o
     cluster.join_starts(starts).await;
     cluster.nodes[2] = Some(new_key_start.join().unwrap().unwrap());
     cluster.commit_transfers(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_kept_block_whose_votes_are_for_a_discarded_child_permits_the_next_recovery() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let transfer = cluster.sign_transfer(1);
+    cluster.prepare_without_commit(&transfer).await;
+    cluster.approve_and_install(0..4, &cluster.propose_from_reports(0..4));
+    cluster.start_nodes(0..4).await;
+    let mut certificate = commit_transaction(&cluster.create_client(), transfer).await;
+    cluster.stop_running_nodes();
+
+    let block = Arc::make_mut(&mut certificate.block);
+    let (height, parent_hash) = (block.header.height.add_blocks(1), block.header.get_hash());
+    let time_ms = block.header.time_ms.add_ms(50);
+    let child = BlockHeader { height, parent_hash, time_ms, ..block.header.clone() };
+    let signers = (0..4).map(ValidatorIndex);
+    let votes = cluster.chain.sign_quorum(Phase::Commit, &child, View(1), signers).into();
+    block.proof = CommitProof { descendants: vec![child], votes };
+    let path = cluster.directory.path().join("certificate.json");
+    files::save_certificate(&path, &files::CertificateFile { certificate, transaction: None })
+        .unwrap();
+    let mut evidence = cluster.export_reports(0..4);
+    evidence.add_certificate_file(&cluster.chain.context, &path).unwrap();
+    propose_recovery(&cluster.configs[0], evidence).unwrap();
 }

@@ -286,13 +286,12 @@ async fn check_recovery(seed: u64) {
     }
 
     if case.is_last_absent {
-        fixture.cluster.start_node(LAST_INDEX, None);
         if disk_heights[LAST_INDEX] >= recovery.height {
-            let error = fixture.cluster.wait_for_failure(LAST_INDEX).await.to_string();
+            let error = fixture.cluster.run_until_failure(LAST_INDEX).await.to_string();
             assert!(error.contains("recovery has discarded it"), "{error}");
             fixture.cluster.delete_data_directory(LAST_INDEX);
-            fixture.cluster.start_node(LAST_INDEX, None);
         }
+        fixture.cluster.start_node(LAST_INDEX, None);
     }
     fixture.client = fixture.cluster.create_client();
     for index in 0..VALIDATOR_COUNT {
