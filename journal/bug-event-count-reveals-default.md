@@ -19,4 +19,7 @@
 
 **What remains.** The header shows whether a block has events at all. So a maturity without any shows that its borrower waits or has a grace period, unless something else happens in that block. Blocks of earlier rules keep their counts.
 
+A second independent model tester made that a probe: after one cent to a borrower in arrears, the next header had events in 10 of 10 tries, and in none for another account. I had thought that only the maturity was exposed.
+A tree in every block would close both. It was not built: each stream would then ask more than `f` stake for every block, and no longer only for those with events. `known_issue_header_shows_that_a_recipient_is_in_arrears` is expected to fail.
+
 **Tests.** `proofs_do_not_count_the_events_of_another_auction`, and `test_event_count_does_not_reveal_a_default` on processes.

@@ -59,3 +59,27 @@ For the two peaks, the phases and the CPU time cover the second before the cutof
 - **At 200,000 tx/s the machines are busy.** Verification runs on 0.9 cores and waits for 1.7 more, and the kernel and tunnel take 1.3. Each validator needs less to do: it verifies every signature, and sends every batch to 63 peers.
 - **A peak of bids is the hard case, even at the brief's load.** 30,000 bids nearly quadruple the bytes sent, the interfaces drop packets while a quarter of the CPU time is idle, and proposals arrive 500 ms late. Whether the leader then waits for votes, for batches or for its own thread was not measured.
   That loses bids, so it is [a bug](bug-bid-peak-late.md).
+
+## After the changes to the sending of bids
+
+Commit 7d4c65ea repeats bids by reference and paces them over all links. It ran in turns with 59fb5c7d on two further clusters, whose hosts withheld 12 to 16% of the CPU time, and 40 to 60% from the worst machines.
+Each entry is one run.
+
+| Cores, transfers per second | Commit | Timely bids missed; of those, accepted in time | Bids' p99, ms | Sent, MB/s | Packets dropped, % | Idle, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4, 40,000 | Before | 818; 240 | 2,738 | 44 | 8.8 | 17 |
+| | After | 739; 218 | 2,481 | 37 | 3.7 | 17 |
+| | After | 440; 145 | 3,161 | 38 | 2.8 | 17 |
+| 8, 40,000 | Before | 1; 1 | 1,276 | 46 | 3.8 | 51 |
+| | After | 0; 0 | 1,968 | 38 | 1.0 | 52 |
+| | After | 40; 8 | 1,014 | 39 | 0.9 | 49 |
+| 8, 200,000 | Before | 79; 24 | 2,650 | 88 | 4.3 | 36 |
+| | After | 156; 27 | 4,421 | 79 | 1.8 | 35 |
+
+**The interfaces drop less than half as much, but these runs show no gain in missed bids.** The same old commit missed 30 on the first cluster and 818 on the second, so the hosts matter more than the change.
+
+- With four cores, 5 to 7% of the CPU time was idle 400 ms before the cutoff. Those machines could not carry the peak.
+- With eight, a third was idle, and bids were still late. The slowest owner after the change had lost 43% of its CPU time to its host, and its batches took 727 ms to reach a quorum, against 175 to 283 ms for the other busy owners. Before the change, five of eight took about 500 ms or more.
+- In the last 400 ms at 200,000 tx/s, the protocol thread of 45 to 55 validators stalled in each 100 ms, against 25 to 29 before. The four-core runs show the same rise. It may be the change's own work, or more batches that arrive in time; it was not profiled.
+
+What stands in the way is the time of that one thread in the last half second, and hosts that stop a machine for longer than the safe lead has to spare. The next measurement is a profile of that thread, on dedicated cores.

@@ -72,7 +72,7 @@ def test_event_count_does_not_reveal_a_default(cluster: Cluster, client: Client)
     # This borrower has only the principal, and cannot pay the interest.
     borrower = register_account(cluster, client, auctioneer=True)
     default_count = fetch_anonymous_count(borrower, is_default=True)
-    assert default_count == repaid_count
+    assert default_count == repaid_count == 2**20
 
 
 def test_only_an_issuer_or_auditor_reads_the_money_supply(cluster: Cluster, client: Client) -> None:

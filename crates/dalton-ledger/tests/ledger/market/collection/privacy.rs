@@ -40,3 +40,18 @@ fn proofs_do_not_count_the_events_of_another_auction() {
     }
     assert_eq!((event_counts.len(), shapes.len()), (2, 1), "{event_counts:?} {shapes:?}");
 }
+
+#[test]
+#[should_panic(expected = "a header shows the arrears")]
+fn known_issue_header_shows_that_a_recipient_is_in_arrears() {
+    let [a, b, ..] = MEMBERS;
+    let has_events = [500, 0].map(|balance_cents| {
+        let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [balance_cents, 0, 0, 0, 0]);
+        scenario.commit_maturity();
+        assert_eq!(scenario.count_defaults(), usize::from(balance_cents == 0));
+        assert_eq!(scenario.harness.commit_operation(TREASURY, create_transfer(a, 1)), Applied);
+        scenario.commit_blocks(1);
+        scenario.harness.blocks.last().unwrap().1.events.is_some()
+    });
+    assert_eq!(has_events[0], has_events[1], "a header shows the arrears");
+}
