@@ -17,4 +17,4 @@ and two seeds exceed 6,000 ms instead of one. That is not traced; the leader may
 **Left out.** An earlier attempt also changed the leader's deadline and the inquiry's timeout. With those, `chaos-seed-310000533.toml` missed its limit.
 
 **Marked variants.** `chaos-silent-sources` with 50 ms blocks and `chaos-successive-fetch-timeouts` with 64 validators then met their limits, and are now marked as intermittent, with the same bounds.
-Seed 3 of the former pauses for 7,135 ms before and after, which `known_issue_silent_sources_pause_commits_with_short_blocks` shows. No other seed of the latter was run.
+Seed 3 of the former pauses for 7,135 ms before and after, which `known_issue_silent_sources_pause_commits_with_short_blocks` shows. Of seeds 1 to 48 of the latter with six validators, seed 45 takes 2,430 ms, which `known_issue_successive_fetch_timeouts_delay_a_recovery_in_some_seeds` shows.

@@ -76,3 +76,15 @@ With 64 validators its own seed still collapses to 1,488 tx/s. Its longest pause
 Both are marked as intermittent, with the seed and the other bounds unchanged. **The cause is not traced.** The seed passed its marks with the fix for skipped closes alone, so the suspect is [the expiry of a bottleneck](bug-stale-bottleneck.md).
 The mark was added without a comparison of 20 seeds before and after, so it may hide a regression.
 On 0.5.0, seeds 2 and 3 also leave transactions uncertified (1 and 924, with pauses of 17.7 and 43.8 s), and seed 3 does not converge. So the failure is older than these fixes, but its rate before and after them is not measured.
+
+A seed takes ten CPU minutes with 64 validators, but the same collapse occurs with 31. There, 0.5.0 and the build with the expiry (59fb5c7d) fail in the same seeds:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Committed tx/s, in both | 3,339 | 9,232 | 2,992 | 9,225 | 7,149 | 4,337 |
+| Longest pause over 2 s in 0.5.0, ms | 3,148 | | 7,279 | | | |
+| The same with the expiry | 3,092 | | 7,361 | | | |
+
+So the expiry does not cause the collapse, and the mark stays. One run with 31 validators shows what keeps it going. After a pause, each new leader proposes the whole backlog at once: 24 blocks for 30 peers.
+Its view ended after about 0.65 s without a commit, and the next leader started again. After 2 s of that the owners no longer count their links as saturated, and admit the clients' resends in one burst.
+Not tried: fewer proposals at once on a saturated uplink, and keeping the saturation while commits are paused.

@@ -85,6 +85,21 @@ fn known_issue_random_faults_delay_a_recovery_in_some_seeds() {
     }
 }
 
+/// About 2% of the seeds fail, so it searches on from one that is known to.
+#[test]
+#[should_panic(expected = "fails recovery")]
+fn known_issue_successive_fetch_timeouts_delay_a_recovery_in_some_seeds() {
+    let scenario = read_scenario(Path::new("tests/scenarios/chaos-successive-fetch-timeouts.toml"));
+    for seed in 45..300 {
+        let reports = simulate_seeds(&scenario, seed..seed + 1);
+        assert_only_allowed_failures(&reports, &["recovery", "recovery_max_ms"]);
+        assert!(
+            !list_failed_checks(&reports[0]).contains("recovery"),
+            "seed {seed} fails recovery"
+        );
+    }
+}
+
 /// Panics at the first of 48 seeds that fails `allowed_checks[0]`. At a failure rate of 10%, all of
 /// them pass with a probability under 1%.
 fn assert_no_seed_fails(path: &str, allowed_checks: &[&str]) {
