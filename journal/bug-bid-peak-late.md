@@ -34,6 +34,8 @@ Four validators are 150 ms apart on unlimited links. On processes, up to 43% of 
 - **Failed attempt.** Repetitions that yield to loss: the receipts showed it after 250 of their 350 ms. Without repetitions, a Byzantine leader could omit the bids.
 - **Failed attempt.** The first round of requests for a chunk of bids was free too. A validator that resumed from a pause then filled its link with duplicate answers, and `bids-after-pause-on-slow-links.toml` lost bids in 6 of 40 seeds instead of none. With one free request to the owner it was 1 of 40.
 - **Why references are per chunk.** The chunks, their signatures and the batches stay as they were. A peer that lacks a source, or holds a relay's forgery of it, requests the whole chunk from the owner at once.
+- **A flaw of the first version.** On processes, the first peak on new connections still lost 100 of 24,000 bids in one of five runs. References have a higher priority, and overtook sources that waited for the window. Each then cost a round trip.
+  A simulated peak had 29,221 such chunks, and 25 once the owner referred only to chunks that the link statuses show as sent. The test is `no_reference_overtakes_a_chunk_that_waits_in_the_send_queues`.
 - **A mistake on the way.** The pacer first forgot its schedule whenever its queues were empty. That passed in the simulator, which queues a whole batch at once, and paced nothing for a driver that polls after each frame.
 - **Tests.** `a_peak_of_bids_counts_behind_short_interface_queues`, `broadcasts_of_urgent_datagrams_fit_a_short_queue_of_the_interface` and `dissemination/tests/bids.rs`.
 - **On processes** the tester's case lost 2.7 to 33% before. It now lost none of 67,500 bids in twelve auctions, with queues of 32 to 128 KiB at 200 and 300 Mbit/s. One of those closes was `partial`.

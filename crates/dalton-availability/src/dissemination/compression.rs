@@ -14,7 +14,7 @@ use super::message::MAX_PAYLOAD_BYTES;
 use super::store::{ChunkStore, Stream};
 use super::{Chunk, ChunkId, StreamKind};
 
-/// A reference could overtake a newer chunk, which has a lower priority and may pass a relay.
+/// A reference could overtake a chunk that has just left, and that passes a relay or the pacer.
 const MIN_SOURCE_AGE: Duration = Duration::from_millis(25);
 
 /// Bytes of a chunk in the owner's regular stream.
@@ -84,6 +84,11 @@ impl CompressedChunk {
         self.chunk.payload.len() + get_encoded_size(&(&self.references, self.payload_digest))
     }
 
+    pub(super) fn get_expanded_bytes(&self) -> usize {
+        let sizes = self.references.iter().map(|reference| usize::from(reference.size_bytes));
+        self.chunk.payload.len() + sizes.sum::<usize>()
+    }
+
     /// Returns the chunk with the payload that the references yield, or `None` if one has no source. The
     /// owner's bucket pays for the result, so that must not be smaller than this form. Check it with [`Self::matches_digest`].
     pub(super) fn expand_chunk(&self, store: &ChunkStore) -> Option<Arc<Chunk>> {
@@ -97,7 +102,7 @@ impl CompressedChunk {
         }
         parts.push(literals);
         (self.get_payload_bytes()..=MAX_PAYLOAD_BYTES)
-            .contains(&parts.iter().map(|part| part.len()).sum())
+            .contains(&self.get_expanded_bytes())
             .then(|| Arc::new(Chunk { payload: parts.concat(), ..self.chunk }))
     }
 
@@ -116,7 +121,13 @@ struct BidPosition {
 
 /// The recent bids of the own regular stream.
 #[derive(Debug, Default)]
-pub(super) struct BidIndex(foldhash::HashMap<CopyId, BidPosition>);
+pub(super) struct BidIndex {
+    positions: foldhash::HashMap<CopyId, BidPosition>,
+    /// A chunk that was newer than `queue_delay` at `sampled_at` may still wait in the send queues,
+    /// where every reference would overtake it.
+    queue_delay: Duration,
+    sampled_at: MonotonicTime,
+}
 
 /// Yields each bid with its range in the concatenation of `transactions`.
 fn iter_bid_ranges(transactions: &[Transaction]) -> impl Iterator<Item = (CopyId, Range<usize>)> {
@@ -140,13 +151,17 @@ impl BidIndex {
     ) {
         for (id, range) in iter_bid_ranges(transactions) {
             if let Some((sequence, offset_bytes)) = locate_offset(range.start) {
-                self.0.insert(id, BidPosition { sequence, offset_bytes, recorded_at: now });
+                self.positions.insert(id, BidPosition { sequence, offset_bytes, recorded_at: now });
             }
         }
     }
 
+    pub fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
+        (self.sampled_at, self.queue_delay) = (now, queue_delay);
+    }
+
     pub fn remove_expired(&mut self, now: MonotonicTime, max_age: Duration) {
-        self.0.retain(|_, position| now < position.recorded_at + max_age);
+        self.positions.retain(|_, position| now < position.recorded_at + max_age);
     }
 
     /// Returns the matches in `payload`, the concatenation of `transactions`, in ascending order.
@@ -160,12 +175,14 @@ impl BidIndex {
         let sources = &get_regular_stream(store, owner).chunks;
         let mut matches: Vec<Match> = Vec::new();
         for (id, mut rest) in iter_bid_ranges(transactions) {
-            let Some(&BidPosition { mut sequence, mut offset_bytes, .. }) = self.0.get(&id) else {
+            let Some(&BidPosition { mut sequence, mut offset_bytes, .. }) = self.positions.get(&id)
+            else {
                 continue;
             };
             while !rest.is_empty()
                 && let Some(stored) = sources.get(&sequence)
                 && stored.received_at + MIN_SOURCE_AGE <= now
+                && stored.received_at + self.queue_delay <= self.sampled_at
                 && let Some(source) = stored.chunk.payload.get(offset_bytes..)
                 && let range = (rest.start..rest.end.min(rest.start + source.len()))
                 && source.starts_with(&payload[range.clone()])

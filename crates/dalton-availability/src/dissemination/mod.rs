@@ -171,6 +171,10 @@ impl Dissemination {
         self.sender.update_payload_size(links);
         self.queue_delays = links.iter().map(|link| (link.peer, link.queue_delay)).collect();
         let validators = &env.identity.context.validators;
+        // The Byzantine peers alone cannot raise it.
+        let delays = links.iter().map(|link| (link.peer, Reverse(link.queue_delay)));
+        let delay = validators.find_weighted_quantile(delays, validators.get_witness_stake());
+        self.sender.bid_index.record_queue_delay(env.now.monotonic, delay.unwrap_or_default().0);
         let busy = links.iter().filter(|link| link.queue_delay > BUSY_QUEUE_DELAY);
         let are_links_busy =
             validators.sum_stake(busy.map(|link| link.peer)) >= validators.get_majority_stake();
@@ -246,13 +250,12 @@ impl Dissemination {
                 }
             }
             StreamMessage::CompressedChunk(compressed) => {
-                let discarded_bytes = match is_own(compressed.chunk.id) {
-                    true => self.accept_compressed_chunk(env, &compressed, received_at),
-                    false => Some(compressed.get_payload_bytes()),
-                };
-                self.events.extend(
-                    discarded_bytes.map(|size_bytes| StreamEvent::ChunkDiscarded { size_bytes }),
-                );
+                if !(is_own(compressed.chunk.id)
+                    && self.accept_compressed_chunk(env, &compressed, received_at))
+                {
+                    let size_bytes = compressed.get_payload_bytes();
+                    self.events.push_back(StreamEvent::ChunkDiscarded { size_bytes });
+                }
             }
             StreamMessage::ForwardedChunk(chunk) => {
                 self.accept_chunk(env, sender, &chunk, received_at, sender == chunk.id.owner);

@@ -118,31 +118,37 @@ impl Dissemination {
         true
     }
 
-    /// Acts on a chunk from its owner, and starts its repair if it cannot be expanded. Unless the chunk
-    /// was stored, returns the bytes that were received or hashed in vain.
+    /// Returns whether a chunk from its owner was stored. One that cannot be expanded is requested whole.
     pub(super) fn accept_compressed_chunk(
         &mut self,
         env: &mut Environment,
         compressed: &CompressedChunk,
         received_at: MonotonicTime,
-    ) -> Option<usize> {
-        let (id, expanded) = (compressed.chunk.id, compressed.expand_chunk(&self.store));
-        let expanded_bytes = expanded.as_ref().map_or(0, |chunk| chunk.payload.len());
-        self.start_stream(env.now.monotonic, id);
-        match expanded.filter(|chunk| compressed.matches_digest(chunk)) {
-            Some(chunk) if self.accept_chunk(env, id.owner, &chunk, received_at, false) => {
-                return None;
-            }
-            Some(_) => {}
-            None => {
-                self.handle_last_chunk(env, id);
-                // The repair budget does not apply: uncompressed, the chunk would have been sent anyway.
-                if self.store.get_stream(id).missing.contains_key(&id.sequence) {
-                    send_message(env, id.owner, StreamMessage::RepairRequest(vec![id]));
-                }
+    ) -> bool {
+        let (id, now) = (compressed.chunk.id, env.now.monotonic);
+        self.start_stream(now, id);
+        let size_bytes = compressed.get_expanded_bytes();
+        let limits = &mut self.limits[id.owner.to_usize()];
+        if !limits.can_receive(now, id.kind, size_bytes) {
+            return false;
+        }
+        let expanded = compressed.expand_chunk(&self.store);
+        let authentic = expanded.as_ref().filter(|chunk| compressed.matches_digest(chunk));
+        if authentic.is_some_and(|it| self.accept_chunk(env, id.owner, it, received_at, false)) {
+            return true;
+        }
+        // A small message can cause much copying and hashing, so the owner pays for that too.
+        self.limits[id.owner.to_usize()]
+            .charge_received(now, expanded.as_ref().map_or(0, |_| size_bytes));
+        if authentic.is_none() {
+            tracing::debug!(owner = %id.owner, "a compressed chunk has no valid source");
+            self.handle_last_chunk(env, id);
+            // The repair budget does not apply: uncompressed, the chunk would have been sent anyway.
+            if self.store.get_stream(id).missing.contains_key(&id.sequence) {
+                send_message(env, id.owner, StreamMessage::RepairRequest(vec![id]));
             }
         }
-        Some(expanded_bytes.max(compressed.get_payload_bytes()))
+        false
     }
 
     /// Call this when the owner itself names `id`. Only that can start a stream, so that no peer can
