@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dalton_types::{Priority, ValidatorIndex, ValidatorMask};
+use dalton_types::{LINK_STATUS_INTERVAL, Priority, ValidatorIndex, ValidatorMask};
 
 use crate::rate_limiter::RateLimiter;
 use crate::sender::is_immediate;
@@ -36,6 +36,9 @@ pub(crate) struct InterfacePacer {
     bytes_per_s: f64,
     next_turn_at: Instant,
     burst_limiter: RateLimiter,
+    /// Whether most links lose packets. A loss on fewer is not that of their common interface.
+    is_lossy: bool,
+    next_review_at: Instant,
 }
 
 impl InterfacePacer {
@@ -48,24 +51,30 @@ impl InterfacePacer {
             bytes_per_s: MIN_BYTES_PER_S,
             next_turn_at: now,
             burst_limiter: RateLimiter::new(now),
+            is_lossy: false,
+            next_review_at: now,
         }
     }
 
+    pub fn is_review_due(&self, now: Instant) -> bool {
+        self.next_review_at <= now
+    }
+
+    /// `are_lossy` has one element per link.
+    pub fn review_links(&mut self, now: Instant, are_lossy: impl Iterator<Item = bool>) {
+        self.is_lossy = are_lossy.map(|is_lossy| if is_lossy { 1 } else { -1 }).sum::<i32>() > 0;
+        self.next_review_at = now + LINK_STATUS_INTERVAL;
+    }
+
     /// Returns whether a frame has to pass [`Self::queue_frame`]. A datagram that is not urgent
-    /// does only if `is_link_lossy`, or behind another.
-    pub fn is_paced(
-        &self,
-        peer: ValidatorIndex,
-        priority: Priority,
-        size_bytes: usize,
-        is_link_lossy: impl FnOnce() -> bool,
-    ) -> bool {
+    /// does only after a loss on most links, or behind another.
+    pub fn is_paced(&self, peer: ValidatorIndex, priority: Priority, size_bytes: usize) -> bool {
         if priority.is_reliable() || is_immediate(priority, size_bytes) {
             return false;
         }
         self.queues.contains_key(&peer)
             || (size_bytes >= MIN_PACED_FRAME_BYTES
-                && (priority == Priority::UrgentDatagram || is_link_lossy()))
+                && (priority == Priority::UrgentDatagram || self.is_lossy))
     }
 
     pub fn queue_frame(

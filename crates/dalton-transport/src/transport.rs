@@ -122,9 +122,11 @@ impl Transport {
         payload: Bytes,
     ) -> Result<(), FrameTooLarge> {
         check_frame_length(priority, payload.len())?;
-        let link = self.get_peer(peer).and_then(|peer| peer.link.as_ref());
-        let is_lossy = || link.is_some_and(|link| link.is_lossy(now));
-        if self.interface_pacer.is_paced(peer, priority, payload.len(), is_lossy) {
+        if self.interface_pacer.is_review_due(now) {
+            let links = self.peers.iter().flatten().filter_map(|peer| peer.link.as_ref());
+            self.interface_pacer.review_links(now, links.map(|link| link.is_lossy(now)));
+        }
+        if self.interface_pacer.is_paced(peer, priority, payload.len()) {
             if self.get_queued_bytes(peer, priority).is_some() {
                 self.interface_pacer.queue_frame(now, peer, priority, payload);
             }

@@ -124,7 +124,8 @@ struct BidPosition {
 pub(super) struct BidIndex {
     positions: foldhash::HashMap<CopyId, BidPosition>,
     /// A chunk that was newer than `queue_delay` at `sampled_at` may still wait in the send queues,
-    /// where every reference would overtake it.
+    /// where every reference would overtake it. The delay counts twice, because on a busy machine its
+    /// sample is older than `sampled_at`.
     queue_delay: Duration,
     sampled_at: MonotonicTime,
 }
@@ -182,7 +183,7 @@ impl BidIndex {
             while !rest.is_empty()
                 && let Some(stored) = sources.get(&sequence)
                 && stored.received_at + MIN_SOURCE_AGE <= now
-                && stored.received_at + self.queue_delay <= self.sampled_at
+                && stored.received_at + 2 * self.queue_delay <= self.sampled_at
                 && let Some(source) = stored.chunk.payload.get(offset_bytes..)
                 && let range = (rest.start..rest.end.min(rest.start + source.len()))
                 && source.starts_with(&payload[range.clone()])
