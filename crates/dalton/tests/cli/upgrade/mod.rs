@@ -5,7 +5,7 @@ mod fixture;
 mod load;
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use dalton_testnet::{Launcher, create_next_build};
 use dalton_types::{AuctionId, Height, ValidatorIndex};
@@ -251,13 +251,34 @@ fn a_staged_release_that_is_started_before_its_switch_runs_the_previous_one() {
 }
 
 #[test]
-#[should_panic(expected = "the installed release runs the previous one")]
+#[should_panic(expected = "the kept binary aborts")]
 fn known_issue_a_staged_release_that_all_install_on_a_halted_chain_runs_itself() {
     let mut fixture = Fixture::start();
     fixture.prepare_switch([NEXT_BUILD; 4]);
     fixture.testnet.stop_all().unwrap();
-    (0..4).for_each(|index| fixture.start_validator(index, NEXT_BUILD));
-    fixture.wait_until_committing();
-    let has_switched = fixture.read_log(0).contains("switching release");
-    assert!(!has_switched, "the installed release runs the previous one");
+    let script = "#!/bin/sh\necho the kept binary aborts >&2\nexit 134\n";
+    let digest = dalton_types::Digest::hash_bulk(script.as_bytes());
+    let name = format!("{}-{digest}", dalton_node::get_running_release());
+    for index in 0..4 {
+        let directory = format!("testnet/validator-{index}/data/releases");
+        let directory = fixture.workspace.get_path(&directory);
+        let (path, link) = (directory.join(&name).join("dalton"), directory.join("previous"));
+        fs::create_dir(directory.join(&name)).unwrap();
+        fs::write(&path, script).unwrap();
+        fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap();
+        fs::remove_file(&link).unwrap();
+        std::os::unix::fs::symlink(&name, link).unwrap();
+    }
+    // A supervisor restarts them.
+    let mut result = Ok(());
+    for _ in 0..10 {
+        (0..4).for_each(|index| fixture.start_validator(index, NEXT_BUILD));
+        let timeout = crate::support::TIMEOUT;
+        result = fixture.runtime.block_on(fixture.testnet.wait_until_committing(timeout));
+        if result.is_ok() {
+            break;
+        }
+        let _ = fixture.testnet.stop_all();
+    }
+    result.unwrap_or_else(|error| panic!("{error}"));
 }
