@@ -69,6 +69,9 @@ With those fixes, bids were still late beside transfers. An owner sends up to ei
 
 - **On 64 machines** the interfaces dropped two to five times fewer packets, but no fewer bids were late. With eight cores and the full peak, 24 accepted bids were late before and 27 after, in one run each.
   About twice as many validators had stalls of their protocol threads before the cutoff. That is not traced, and these changes may cause it.
+- **The first peak on new connections** still lost 10 and 800 of 24,000 bids in 2 of 7 peaks on a saturated host, after the entry validator's restart. Before, 8 of 12 peaks lost up to 10,400 on idle cores.
+  Every such loss was of bids accepted 556 to 577 ms before the cutoff, in the first batches with repetitions. So references without a source are the suspect. The final build has not run on idle cores.
+- **The short queue** lost 7% in one of the final build's three runs on that host, while five simulations shared its cores. The other two lost none.
 - **In the simulator,** 11 of 30,000 bids were late with 64 validators behind short queues, as above. In `short-queue.toml`, whose busiest validator fills its interface with new bids alone, 1 of 12 seeds loses 2 bids:
   `known_issue_bids_that_fill_an_interface_with_a_short_queue_are_late_in_some_seeds`. Admission does not refuse them, because loss without delay shows it no rate.
 - **Not tried.** Linux reports a drop in its own queue to the sender, which could hold the packet back instead. Repetitions could have batches of their own, so that no new bid waits for a reference.

@@ -88,3 +88,6 @@ A seed takes ten CPU minutes with 64 validators, but the same collapse occurs wi
 So the expiry does not cause the collapse, and the mark stays. One run with 31 validators shows what keeps it going. After a pause, each new leader proposes the whole backlog at once: 24 blocks for 30 peers.
 Its view ended after about 0.65 s without a commit, and the next leader started again. After 2 s of that the owners no longer count their links as saturated, and admit the clients' resends in one burst.
 Not tried: fewer proposals at once on a saturated uplink, and keeping the saturation while commits are paused.
+
+With 64 validators, 59fb5c7d exceeds the marks' bounds in both other seeds that ran. Seed 2 has a p99 of 40.6 s and skips two closes, and seed 3 has 45.4 s and 1,729 uncertified transactions.
+An intermediate build of [the pacing of bids](bug-bid-peak-late.md) exceeded them in seed 1 too, and the final one does not. So any change of traffic can make this variant fail.
