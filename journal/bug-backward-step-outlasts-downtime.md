@@ -25,7 +25,7 @@ Rejected on paper: a returning validator that insists on its stored time, which 
 **Cost.** After a backward repair that one honest source misses, `f` liars can return the clocks to the old time until a quorum of repaired sources has been reachable. If they show that to one validator only, it is ahead for up to 3 s.
 The calibration grows by 25 bytes.
 
-**What remains.** A step is not reversed if it is a slew, or if most machines have rebooted and the downtime exceeds half of the step.
+**What remains.** A step is not reversed if it is a slew, or if most of the running machines have rebooted and the downtime exceeds half of the step.
 
 **Tests** in `dalton-clock/tests/mesh/source_changes.rs`, seen to fail before: `returning_validator_reverts_a_backward_step_of_two_sources_after_a_longer_downtime`, `backward_step_is_reverted_after_a_restart_of_every_running_validator`
 and `repaired_majority_does_not_step_to_a_minority_that_is_after_the_last_block`.

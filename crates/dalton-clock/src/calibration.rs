@@ -86,6 +86,13 @@ impl SourceCheckpoint {
         get_boot_time(now).saturating_sub(self.boot_time).saturating_abs()
     }
 
+    /// Returns the source minus the monotonic time, had the source followed the uptime since this
+    /// checkpoint. After a reboot that is too early by the previous uptime.
+    pub fn extrapolate_source_offset(&self, now: ClockReading) -> Nanoseconds {
+        let uptime_offset = Nanoseconds::from(now.uptime_ns) - Nanoseconds::from(now.monotonic.0);
+        self.boot_time.saturating_add(uptime_offset)
+    }
+
     pub fn iter_disagreeing_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.disagreements.iter().map(|&(peer, _)| peer)
     }

@@ -124,6 +124,9 @@ pub struct Clock {
     /// A stored correction that a step or a reboot has put in doubt. It is no estimate of the time,
     /// but a lifted cap lets the first alignment return to it.
     unverified_correction: Nanoseconds,
+    /// A lower bound on the previous process's corrected minus this one's monotonic time, if the source
+    /// has stepped between them. The first alignment takes it.
+    inherited_offset: Option<Nanoseconds>,
     /// Source minus monotonic time at the start of the process.
     initial_source_offset: Nanoseconds,
     /// The stored correction, while it applies. Until the first alignment the clock is its source plus this.
@@ -181,6 +184,7 @@ impl Clock {
             session: now.source.0.cast_unsigned(),
             correction: Correction::from_offset(get_source_offset(now)),
             unverified_correction: 0,
+            inherited_offset: None,
             initial_source_offset: get_source_offset(now),
             provisional_correction: 0,
             links: vec![Link::default(); validator_count],
@@ -488,6 +492,12 @@ impl Clock {
                 true => self.next_evaluation = now.monotonic + PROBE_REPLY_TIMEOUT,
                 false => self.record_previous_time(own.corrected, &measurements, now),
             }
+        }
+        if self.is_aligned()
+            && let Some(offset) = self.inherited_offset.take()
+            && own.corrected + step + MAX_HONEST_SPREAD < offset
+        {
+            self.record_previous_time(offset, &measurements, now);
         }
         // A provisional clock may rest on a stored correction, so only its source confirms a time.
         let confirming = measurements.iter().filter(|(_, peer)| {

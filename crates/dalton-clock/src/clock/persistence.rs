@@ -52,6 +52,9 @@ impl Clock {
                     "ignoring the stored clock correction after a reboot or a source clock step"
                 );
                 self.unverified_correction = state.correction_ns.into();
+                let old_source_offset = checkpoint.extrapolate_source_offset(now);
+                self.inherited_offset =
+                    Some(old_source_offset.saturating_add(self.unverified_correction));
                 return;
             }
             for (peer, [lower, upper]) in checkpoint.disagreements {

@@ -344,7 +344,9 @@ fn assert_clocks_recover_from_suspension_of_quorum(pause_ns: i64) {
     }
     mesh.machines[1].behavior = Behavior::Shifted(-pause_ns);
     (1..4).for_each(|index| _ = mesh.update_clock(index));
-    mesh.run_for(10 * SECOND).assert_within(10.0, 10.0);
+    let statistics = mesh.run_for(10 * SECOND);
+    statistics.assert_within(50.0, (pause_ns / MILLISECOND) as f64 + 10.0);
+    statistics.assert_within(10.0, 10.0);
     assert!(mesh.are_honest_synchronized());
 }
 

@@ -26,6 +26,8 @@ fn assert_clocks_follow_repair(source_error_ns: i64) {
     mesh.run_for(10 * SECOND);
     assert!(mesh.are_honest_synchronized());
     let error_ms = mesh.run_for(10 * SECOND).error_ms;
+    let max_error_ms = (source_error_ns.abs() / MILLISECOND) as f64;
+    assert!(error_ms <= max_error_ms, "error_ms={error_ms:.1} exceeds the source's old error");
     assert!(error_ms <= 50.0, "a clock with a repaired source is {error_ms:.1} ms off");
 }
 
@@ -70,21 +72,32 @@ fn clocks_follow_a_backward_repair_with_one_validator_down_and_one_faulty() {
     assert_clocks_follow_repair(3 * SECOND);
 }
 
+fn assert_bare_quorum_follows_repair(error_ns: i64) {
+    let mut mesh = start_mesh(error_ns, None, 1);
+    mesh.machines[0].clock = None;
+    mesh.run_for(3 * SECOND);
+    mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-error_ns, None));
+    mesh.run_for(4 * SECOND);
+    for restarted_index in [3, 1, 0] {
+        assert!(mesh.are_honest_synchronized(), "error_ns={error_ns}");
+        mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
+        mesh.start_process(restarted_index);
+        mesh.run_for(2 * SECOND);
+    }
+}
+
 #[test]
 fn bare_quorum_agrees_on_the_time_of_two_repaired_sources_also_after_a_restart() {
     for error_ns in [3 * SECOND, -900 * MILLISECOND, -7200 * SECOND] {
-        let mut mesh = start_mesh(error_ns, None, 1);
-        mesh.machines[0].clock = None;
-        mesh.run_for(3 * SECOND);
-        mesh.machines[2..].iter_mut().for_each(|machine| machine.step_source(-error_ns, None));
-        mesh.run_for(4 * SECOND);
-        for restarted_index in [3, 1, 0] {
-            assert!(mesh.are_honest_synchronized(), "error_ns={error_ns}");
-            mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
-            mesh.start_process(restarted_index);
-            mesh.run_for(2 * SECOND);
-        }
+        assert_bare_quorum_follows_repair(error_ns);
     }
+}
+
+/// The measurements equal those of a leap second on half of the sources.
+#[test]
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_bare_quorum_slews_to_two_sources_that_are_repaired_by_a_leap_second() {
+    assert_bare_quorum_follows_repair(-SECOND);
 }
 
 /// Stops validator 0, and steps the sources of validators 2 and 3 by `step_ns`.
@@ -167,6 +180,67 @@ fn backward_step_at_a_reboot_is_reverted_when_the_missing_validator_returns() {
         mesh.run_for(4 * SECOND);
         mesh.run_for(10 * SECOND).assert_within(50.0, 50.0);
     }
+}
+
+/// Validators 5 and 6 of seven are down while the sources of 0 to 2 step back by 3 s. The first
+/// `restart_count` processes are stopped across that step.
+fn assert_step_during_restart_is_reverted(restart_count: usize, has_rebooted: bool, seed: u64) {
+    let start_process = |mesh: &mut Mesh, index: usize| {
+        mesh.start_process(index);
+        let committed = mesh.ledger.get_clock_state(to_validator(index));
+        mesh.machines[index].get_running_clock().unwrap().set_committed_state(committed);
+    };
+    let mut mesh = Mesh::new(&[1; 7], seed).with_sources(1, 0);
+    mesh.machines.iter_mut().for_each(|machine| machine.step_source(0, Some(MILLISECOND)));
+    let mut mesh = mesh.start_all();
+    mesh.run_for(80 * SECOND);
+    mesh.machines[5..].iter_mut().for_each(|machine| machine.clock = None);
+    mesh.run_for(3 * SECOND + seed as i64 * 83 * MILLISECOND);
+    mesh.machines[..restart_count].iter_mut().for_each(|machine| machine.clock = None);
+    mesh.machines[..3].iter_mut().for_each(|machine| machine.step_source(-3 * SECOND, None));
+    mesh.run_for(400 * MILLISECOND);
+    for index in 0..restart_count {
+        if has_rebooted {
+            mesh.machines[index].reset_uptime(mesh.now_ns);
+        }
+        start_process(&mut mesh, index);
+    }
+    for index in 5..7 {
+        mesh.run_for(10 * SECOND);
+        start_process(&mut mesh, index);
+    }
+    mesh.run_for(5 * SECOND);
+    mesh.run_for(20 * SECOND).assert_within(50.0, 50.0);
+    assert_eq!(mesh.list_penalized(), [0; 0]);
+}
+
+#[test]
+fn backward_step_during_a_restart_is_reverted_when_the_missing_validators_return() {
+    for seed in 0..12 {
+        for restart_count in 1..=5 {
+            println!("seed={seed}, restart_count={restart_count}");
+            assert_step_during_restart_is_reverted(restart_count, false, seed);
+        }
+    }
+}
+
+/// No clock of a rebooted machine has kept the previous time.
+#[test]
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_backward_step_at_a_reboot_of_three_of_seven_machines_is_not_reverted() {
+    assert_step_during_restart_is_reverted(3, true, 0);
+}
+
+/// The restarted validator has no measurement of the stopped one.
+#[test]
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_leap_second_during_a_restart_steps_clocks_while_a_validator_is_down() {
+    let mut mesh = step_sources_during_downtime(SECOND, None, 1);
+    mesh.machines[2].clock = None;
+    mesh.run_for(400 * MILLISECOND);
+    mesh.start_process(2);
+    mesh.run_for(5 * SECOND);
+    mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
 }
 
 /// The chain must wait for 3 s, because its last block is ahead of the repaired sources.
