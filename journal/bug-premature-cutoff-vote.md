@@ -14,4 +14,4 @@ The same holds for its report and abstention, which only make it count as late.
 **Test.** `cutoff_vote_from_before_a_backward_step_confirms_no_later_bid` in `dalton-bench/tests/clock_sweep.rs`. Before the fix, its scenario violated `confirmed_inclusion` for 12 bids.
 
 **The old votes also closed the auction.** With refusals alone they still gave a `partial` close, so the auction cleared without its bids. After such a step, every validator now drops what it holds about the closes that are over a second ahead,
-and one that has voted abstains. If too few others vote, the close is `missed` and the outage rule applies. The test is `votes_from_before_a_backward_step_of_the_clocks_close_no_auction_and_are_not_signed_again`.
+and one that has voted abstains. If too few others vote, the close is `missed` and the outage rule applies. [Restarted validators abstain too](bug-premature-reservation-closes-auction.md). The test is `votes_from_before_a_backward_step_of_the_clocks_close_no_auction_and_are_not_signed_again`.

@@ -183,3 +183,13 @@ fn cutoff_vote_from_before_a_backward_step_confirms_no_later_bid() {
     assert!(!list_failed_checks(&report).contains("confirmed_inclusion"), "{report}");
     assert!(report.refused_timely_bid_count >= 12, "{report}");
 }
+
+/// The logs of validators 2 and 3 reserve every slot up to the cutoff, so no validator can accept a bid.
+#[test]
+fn close_is_missed_if_a_backward_step_leaves_no_validator_that_accepts_bids() {
+    let text = PREMATURE_CUTOFF_VOTES.replace("validators = [2]", "validators = [2, 3]");
+    let plan = Plan::new(Scenario::parse(&text).unwrap()).unwrap();
+    let report = simulate(Arc::new(plan), &mut |_, _, _| {});
+    assert!(report.refused_timely_bid_count >= 12, "{report}");
+    assert_eq!((report.flagged_auction_count, report.degraded_auction_count), (1, 0), "{report}");
+}

@@ -86,6 +86,11 @@ impl BatchExchange {
         self.inherited_bid_slot_ms = slot_ms;
     }
 
+    /// Returns whether a backward step of the clock has left no slot for the timely bids before `close_ms`.
+    pub fn has_premature_reservation(&self, env: &Environment, close_ms: Timestamp) -> bool {
+        self.slots.has_premature_reservation(env, close_ms)
+    }
+
     /// Returns [`dalton_types::BidStatement::last_slot_ms`] for the own vote at `close_ms`.
     pub fn find_last_bid_slot(
         &self,

@@ -7,10 +7,13 @@
 //! owner with a stalled disk has the extended bid slots, a restarted one has the others, and no slot
 //! is signed twice, whatever the clock reads.
 
-use dalton_types::{MonotonicTime, SlotKind, Timestamp};
+use dalton_types::{BID_SLOT_WINDOW_MS, MonotonicTime, SlotKind, Timestamp};
 
 use crate::Environment;
-use crate::timing::{MAX_OBSERVED_SLOT_LEAD_MS, MAX_SLOT_LEAD_MS, RESERVATION_RENEWAL_MS};
+use crate::timing::{
+    BID_SLOT_RESERVATION_MS, MAX_OBSERVED_SLOT_LEAD_MS, MAX_SLOT_LEAD_MS, RESERVATION_RENEWAL_MS,
+    SLOT_RESERVATION_MS,
+};
 
 const EXTENDED_SLOT_PERIOD_MS: u64 = 2 * SlotKind::Bid.get_spacing_ms();
 
@@ -71,6 +74,14 @@ impl SlotAllocator {
     /// Returns whether no earlier process can have signed an extended slot from `time_ms` on.
     pub fn has_extended_slots_at(&self, time_ms: Timestamp) -> bool {
         self.inherited_extended_slot_ms < time_ms
+    }
+
+    /// Returns whether the clock has stepped back since an earlier process reserved its slots, and those
+    /// reach into the bid slots before `close_ms`.
+    pub fn has_premature_reservation(&self, env: &Environment, close_ms: Timestamp) -> bool {
+        let reserved_ms = self.inherited_extended_slot_ms.subtract_ms(BID_SLOT_RESERVATION_MS);
+        reserved_ms > self.get_start_ms(env).add_ms(SLOT_RESERVATION_MS + MAX_OBSERVED_SLOT_LEAD_MS)
+            && reserved_ms > close_ms.subtract_ms(BID_SLOT_WINDOW_MS)
     }
 
     /// Returns whether the log reserves the slots that are not extended, as far as a flush may lead.

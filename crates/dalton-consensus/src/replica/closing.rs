@@ -69,7 +69,10 @@ impl<A: Application> Replica<A> {
         let list_batches =
             |kind| self.batches.list_batches(&self.env, &self.chain, kind, close_ms, closed_at);
         let batches = list_batches(VoteKind::Time);
-        let cutoff_batches = is_cutoff_close.then(|| list_batches(VoteKind::Cutoff));
+        // Validators that could accept no bid abstain, so that they alone cannot close an auction.
+        let needs_cutoff_vote =
+            is_cutoff_close && !self.batches.has_premature_reservation(&self.env, close_ms);
+        let cutoff_batches = needs_cutoff_vote.then(|| list_batches(VoteKind::Cutoff));
         let vote = self.time_voter.cast_vote(
             &self.env.identity,
             &self.chain.get_schedule(),
