@@ -19,5 +19,18 @@ dalton-bench run scenarios/cutoff-peak.toml --data-directory /dev/shm
 
 No difference exceeds the spread between runs. Both commits miss the peak's bounds on `peak_committed_tx_per_s` and `worst_second_latency_p99_ms` in every run.
 
+A second comparison, by the same method, ran 8fb49bf3, which has the changes to the sending of bids, the monitor of unread input and the sparse tree of events:
+
+| Figure, in the order of the runs | 0.5.0 | 8fb49bf3 |
+| --- | --- | --- |
+| Reference load, p99, ms | 562; 554; 564 | 555; 554; 565 |
+| Its cores per validator | 0.67; 0.60; 0.63 | 0.65; 0.61; 0.65 |
+| Its largest resident memory, MB | 526; 526; 516 | 508; 534; 540 |
+| Peak, bids' p99, ms | 727; 676; 627 | 735; 709; 718 |
+| Its missed bids | 0; 0; 0 | 0; 0; 0 |
+| Its p99 of all transactions, ms | 3,318; 2,323; 3,684 | 2,469; 2,399; 3,505 |
+
+The bids' p99 was higher in each pair, by 8 to 91 ms, although the ranges overlap. It missed its bound of 700 ms in all three runs, against one. The pacing of bids is the likely cause; the fixes were not timed one by one.
+
 The load generator uses neither TLS nor private reads, and the runs have no archive. So they do not show what the turns cost a TLS handshake, nor the cost of the lookups before pruning.
 Each bug's file has its costs in availability and formats.

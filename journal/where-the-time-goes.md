@@ -63,7 +63,7 @@ For the two peaks, the phases and the CPU time cover the second before the cutof
 ## After the changes to the sending of bids
 
 Commit 7d4c65ea repeats bids by reference and paces them over all links. It ran in turns with 59fb5c7d on two further clusters, whose hosts withheld 12 to 16% of the CPU time, and 40 to 60% from the worst machines.
-Each entry is one run.
+Each entry is one run. Two later corrections of that commit, a0e3fbc7 and 4e60f846, have not run on machines.
 
 | Cores, transfers per second | Commit | Timely bids missed; of those, accepted in time | Bids' p99, ms | Sent, MB/s | Packets dropped, % | Idle, % |
 | --- | --- | --- | --- | --- | --- | --- |

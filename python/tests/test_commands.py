@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import IO
 
@@ -10,6 +11,7 @@ import pytest
 from dalton_ledger import Client, save_key
 
 from .cluster import DALTON, DAY_MS, Cluster
+from .proxy import start_http_server
 from .readers import add_key, register_account
 
 
@@ -109,3 +111,24 @@ def test_pkcs11_uri_never_becomes_a_key_file(cluster: Cluster, tmp_path: Path, s
     process = run_process(cluster, tmp_path, "key", "generate", "--output", uri)
     assert (process.returncode, list(tmp_path.iterdir())) == (1, [])
     assert "PKCS #11" in process.stderr
+
+
+def test_plain_s3_store_needs_no_certificate_authorities(cluster: Cluster, tmp_path: Path) -> None:
+    paths: list[str] = []
+
+    def record_path(handler: BaseHTTPRequestHandler) -> None:
+        paths.append(handler.path)
+        handler.send_error(404)
+
+    (tmp_path / "s3.toml").touch(0o600)
+    (tmp_path / "s3.toml").write_text('access_key_id = "id"\nsecret_access_key = "secret"\n')
+    (tmp_path / "empty").mkdir()
+    (tmp_path / "empty.pem").touch()
+    with start_http_server(record_path) as url:
+        store = f"s3://bucket/prefix?credentials=s3.toml&region=test&endpoint={url}"
+        variables = {"SSL_CERT_FILE": "empty.pem", "SSL_CERT_DIR": "empty"}
+        process = run_process(
+            cluster, tmp_path, "archive", "verify", store, stdout=subprocess.DEVNULL, **variables
+        )
+    assert "builder error" not in process.stderr
+    assert paths, process
