@@ -8,7 +8,7 @@ opening timeouts, roll-overs and a switch from rules version 4. The feature `tes
 
 | Suspicion | Check | Result |
 | --- | --- | --- |
-| Subtractions of holds and debts; lookups in grace periods and provisional limits | 2,400 seeds, with 42 clearings that set off, and 1,200 more of the older test | No panic, stall or divergence |
+| Subtractions of holds and debts; lookups in grace periods and provisional limits | 2,400 seeds, with 42 clearings by the since removed set-off, and 1,200 more of the older test | No panic, stall or divergence |
 | Seeds without progress | Five of the first 100 seeds stalled | The test's fault: a queue of small books exceeded 32 pairings, and it sent no reports of bid keys. The six earlier seeds may have had that cause |
 | Fixed-point error in a direct solution | 1,500 nested, nearly closed cycles of 30 to 300 accounts, with debts up to 2^64 - 1. The suite runs 100 | All reach a clearing vector |
 | One round per 5 minutes of a gap in a halt | 1,000 overdue loans, shipped budgets | 144 blocks after a day's gap and 1,013 after a week's. It ends, but grows with the gap and the loans |

@@ -14,7 +14,7 @@ use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
     BidSigners, Collection, DeferredBooks, DeferredKeys, Extension, Grace, Halt, KeySource, Market,
-    ReceiptAmounts, References, SetOffLimits, Timeline,
+    ReceiptAmounts, References, Timeline,
 };
 use crate::money::{Money, Payments};
 use crate::penalties::{AccusationHistory, DriftStarts};
@@ -167,7 +167,8 @@ pub(crate) struct Version6Sections {
     removed_keys: RemovedKeys,
     payments: Payments,
     deferred_keys: DeferredKeys,
-    set_off_limits: SetOffLimits,
+    /// Always zero.
+    _reserved: u32,
 }
 
 impl Version6Sections {
@@ -176,7 +177,7 @@ impl Version6Sections {
             removed_keys: head.registry.removed_keys.clone(),
             payments: head.money.payments.clone(),
             deferred_keys: head.market.deferred_keys.clone(),
-            set_off_limits: head.market.set_off_limits.clone(),
+            _reserved: 0,
         }
     }
 
@@ -185,7 +186,6 @@ impl Version6Sections {
         head.registry.removed_keys = self.removed_keys;
         head.money.payments = self.payments;
         head.market.deferred_keys = self.deferred_keys;
-        head.market.set_off_limits = self.set_off_limits;
     }
 }
 

@@ -51,7 +51,6 @@ MAX_NOTICE_MS = 31 * 86_400_000
 MIN_OPENING_BLOCKS = 320
 MAX_BACKLOG_BLOCKS = 576
 AUCTIONS_PER_CORRECTION_STEP = 64
-MOVED_CUTOFFS_PER_STEP = 64
 # An extended cutoff moves past its neighbours, 50 ms at a time.
 MAX_CUTOFF_SHIFT_MS = 500
 MAX_HALT_EXTENSION_MS = 60_000
@@ -179,8 +178,6 @@ class Auction:
     held_terms: Terms | None = None
     # Set from a resumption until the cutoff moves.
     final_cutoff_ms: int = 0
-    # What rounds have collected from each account between the original and the current cutoff.
-    collected_cents: Counter[bytes] = field(default_factory=Counter)
 
     def compute_moved_terms(self, cutoff_ms: int, fixed_terms: Terms | None) -> Terms:
         terms = fixed_terms or self.terms
@@ -308,8 +305,7 @@ class AuctionModel:
     def is_in_arrears(self, account: bytes, auction: Auction) -> bool:
         if period := self.collection.grace.periods.get(account):
             is_lender = not auction.terms.is_auctioneer_lending and account != auction.auctioneer
-            was_short = period.deadline_ms - MAX_GRACE_MS < (auction.original_cutoff_ms or math.inf)
-            is_excluded = is_lender and period.end.is_postponement and was_short
+            is_excluded = is_lender and period.end.is_postponement
             return is_excluded and bool(self.loans.list_arrears(account))
         return self.loans.owes_arrears(account, auction.terms.cutoff_ms)
 
@@ -365,77 +361,24 @@ class AuctionModel:
             if loan_id.auction_id == auction.terms.refinances and debt.loan.lender == lender
         ]
 
-    def get_clearing_limits(
-        self, auction: Auction, bidder: bytes, added_cents: int = 0
-    ) -> tuple[int | None, int | None]:
+    def get_clearing_limits(self, auction: Auction, bidder: bytes) -> tuple[int | None, int | None]:
         funds_cents, credit_cents = self.get_limits(auction, bidder)
         if funds_cents is not None and not auction.provisional_arrears.get(bidder):
             debts = self.list_refinanced_debts(auction, bidder)
-            funds_cents += added_cents + sum(debt.get_replaceable_cents() for debt in debts)
+            funds_cents += sum(debt.get_replaceable_cents() for debt in debts)
         return funds_cents, credit_cents
-
-    def record_collection(self, account: bytes, cents: int, time_ms: int) -> int:
-        """Return the number of steps."""
-        moved = [item for item in self.open_auctions + self.queue if item.original_cutoff_ms]
-        for auction in moved:
-            if (auction.original_cutoff_ms or 0) <= time_ms < auction.terms.cutoff_ms:
-                auction.collected_cents[account] += cents
-        return len(moved) // MOVED_CUTOFFS_PER_STEP if cents else 0
-
-    def list_overdue_debts(self, auction: Auction, lender: bytes) -> list[Debt]:
-        return [
-            debt
-            for debt in self.list_refinanced_debts(auction, lender)
-            if debt.is_in_arrears and debt.loan.status == LoanStatus.ACTIVE and debt.get_due_cents()
-        ]
-
-    def clear_with_set_offs(
-        self, auction: Auction
-    ) -> tuple[AuctionResult, list[Settlement], Counter[bytes]]:
-        """Also return the part of each lender's award that is set off."""
-        result, settlements = self.open_bids(auction, Counter())
-        added_cents = Counter(
-            {
-                lender: cents
-                for lender, cents in auction.collected_cents.items()
-                if not auction.provisional_arrears.get(lender, True)
-                and self.list_overdue_debts(auction, lender)
-            }
-        )
-        if added_cents and result.total_awarded_cents < auction.terms.offering_cents:
-            raised_result, raised = self.open_bids(auction, added_cents)
-            set_off_cents: Counter[bytes] = Counter()
-            for item in raised:
-                awarded_cents = sum(bid.award.amount_cents for bid in item.bids if bid.award)
-                funds_cents = self.get_clearing_limits(auction, item.bidder)[0] or 0
-                set_off_cents[item.bidder] = max(0, awarded_cents - funds_cents)
-            raised_cents = raised_result.total_awarded_cents - set_off_cents.total()
-            if raised_cents > result.total_awarded_cents:
-                self.loans.counts["clearings with set-offs"] += 1
-                return raised_result, raised, set_off_cents
-        return result, settlements, Counter()
-
-    def pay_from_award(
-        self, auction: Auction, debt: Debt, cents: int, may_be_final: bool = True
-    ) -> None:
-        self.replacements.append(self.loans.pay_loan(debt, cents, may_be_final))
-        had_period = auction.auctioneer in self.collection.grace.periods
-        self.collection.end_paid_period(auction.auctioneer)
-        if had_period and not self.loans.list_arrears(auction.auctioneer):
-            self.correct_credit(debt, 0, auction.terms.cutoff_ms)
-
-    def set_off_debts(self, auction: Auction, debts: list[Debt], cents: int) -> None:
-        for debt in debts:
-            if paid_cents := min(cents, debt.get_due_cents()):
-                self.pay_from_award(auction, debt, paid_cents)
-                cents -= paid_cents
 
     def replace_loans(self, auction: Auction, lender: bytes, cash_cents: int) -> int:
         """Return what is left of an award of `cash_cents`."""
         for debt in self.list_refinanced_debts(auction, lender):
             if cents := min(cash_cents, debt.get_replaceable_cents()):
                 self.loans.counts["replacements"] += 1
-                self.pay_from_award(auction, debt, cents, cents == debt.loan.principal_cents)
+                may_be_final = cents == debt.loan.principal_cents
+                self.replacements.append(self.loans.pay_loan(debt, cents, may_be_final))
+                had_period = auction.auctioneer in self.collection.grace.periods
+                self.collection.end_paid_period(auction.auctioneer)
+                if had_period and not self.loans.list_arrears(auction.auctioneer):
+                    self.correct_credit(debt, 0, auction.terms.cutoff_ms)
                 cash_cents -= cents
         return cash_cents
 
@@ -857,9 +800,7 @@ class AuctionModel:
         for refund in refunds:
             self.collection.credit_account(*refund)
 
-    def open_bids(
-        self, auction: Auction, added_cents: Counter[bytes]
-    ) -> tuple[AuctionResult, list[Settlement]]:
+    def open_bids(self, auction: Auction) -> tuple[AuctionResult, list[Settlement]]:
         """Return the result and the settlements that the recorder's own plaintexts give."""
         outcomes: dict[int, tuple[bytes, BidOutcome]] = {}
         valid: dict[int, tuple[bytes, BidContent]] = {}
@@ -867,8 +808,9 @@ class AuctionModel:
             if bid.payload is not None:
                 content = self.plaintexts.get(bid.payload)
                 earlier = [item for owner, item in valid.values() if owner == bidder]
-                limits = self.get_clearing_limits(auction, bidder, added_cents[bidder])
-                status = get_status(auction.terms, content, earlier, *limits)
+                status = get_status(
+                    auction.terms, content, earlier, *self.get_clearing_limits(auction, bidder)
+                )
                 if bidder in auction.unopened_bidders:
                     is_lending = auction.terms.is_auctioneer_lending
                     content = None
@@ -877,6 +819,7 @@ class AuctionModel:
                         if is_lending
                         else BidStatus.INSUFFICIENT_FUNDS
                     )
+                self.status_counts[status.name.lower()] += 1
                 outcomes[position] = (
                     bidder,
                     BidOutcome(bid.bid_id, bid.version, content, status, None),
@@ -886,9 +829,7 @@ class AuctionModel:
         stop_out_ppm, proration, awards = clear_auction(auction.terms, valid)
         settlements, loan_count = [], 0
         for bidder in auction.limits:
-            funds_cents, credit_cents = self.get_clearing_limits(
-                auction, bidder, added_cents[bidder]
-            )
+            funds_cents, credit_cents = self.get_clearing_limits(auction, bidder)
             bids = tuple(
                 replace(outcome, award=awards.get(position))
                 for position, (owner, outcome) in outcomes.items()
@@ -910,9 +851,7 @@ class AuctionModel:
         )
         return result, settlements
 
-    def pay_awards(
-        self, auction: Auction, settlement: Settlement, set_off_cents: int, time_ms: int
-    ) -> None:
+    def pay_awards(self, auction: Auction, settlement: Settlement, time_ms: int) -> None:
         bidder, terms = settlement.bidder, auction.terms
         lender, borrower = (
             (auction.auctioneer, bidder)
@@ -921,8 +860,7 @@ class AuctionModel:
         )
         awards = [bid.award for bid in settlement.bids if bid.award]
         total_cents = sum(award.amount_cents for award in awards)
-        total_cents = self.replace_loans(auction, bidder, total_cents) - set_off_cents
-        set_off_debts = self.list_overdue_debts(auction, bidder)
+        total_cents = self.replace_loans(auction, bidder, total_cents)
         self.collection.credit_account(borrower, total_cents, terms.cutoff_ms)
         for index, award in enumerate(awards, start=settlement.first_loan_index):
             loan = Loan(
@@ -940,8 +878,6 @@ class AuctionModel:
                 time_ms,
             )
             self.loans.open_loan(loan, auction.get_credit_key(bidder))
-            set_off_debts.append(self.loans.debts[loan.id])
-        self.set_off_debts(auction, set_off_debts, set_off_cents)
         if terms.is_auctioneer_lending:
             auction.escrow_cents -= total_cents
         else:
@@ -971,7 +907,7 @@ class AuctionModel:
             is_next = auction is self.queue[0] and not auction.is_waiting
             self.lifecycle.add_case(is_next, f"{name} settles out of order")
             self.compare_auction(actual, auction, None)
-            auction.result, expected, set_off_cents = self.clear_with_set_offs(auction)
+            auction.result, expected = self.open_bids(auction)
             self.awards.add_case(
                 actual.result == auction.result,
                 f"{name} has {actual.result}, expected {auction.result}",
@@ -981,10 +917,5 @@ class AuctionModel:
                     found == settlement, f"{name} has {found}, expected {settlement}"
                 )
             for settlement in expected:
-                self.status_counts.update(
-                    BidStatus(bid.status).name.lower() for bid in settlement.bids
-                )
-                self.pay_awards(
-                    auction, settlement, set_off_cents[settlement.bidder], header.time_ms
-                )
+                self.pay_awards(auction, settlement, header.time_ms)
         self.finish_auction(auction)

@@ -39,7 +39,6 @@ class ClosedAuctions(Protocol):
     def release_hold(self, bidder: bytes, cents: int) -> None: ...
     def correct_funds(self, account: bytes, cents: int, time_ms: int) -> bool: ...
     def correct_credit(self, debt: Debt, principal_cents: int, time_ms: int) -> None: ...
-    def record_collection(self, account: bytes, cents: int, time_ms: int) -> int: ...
 
 
 class CollectionModel:
@@ -385,9 +384,6 @@ class Round:
             self.auctions.resize_hold(account)
         previous_cents = receipts.pop(time_ms, None)
         step_count = 1 + self.auctions.count_correction_steps(time_ms)
-        if index not in self.network.postponed:
-            paid_cents = self.network.claims[index].total() - self.network.losses[index].total()
-            step_count += self.auctions.record_collection(account, paid_cents, time_ms)
         if not model.may_owe_before(account, time_ms):
             return step_count
         if index in self.network.postponed or not self.loans.list_arrears(account):

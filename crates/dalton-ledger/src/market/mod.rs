@@ -32,7 +32,6 @@ mod participants;
 mod references;
 mod refinancing;
 mod revocation;
-mod set_off;
 mod settlement;
 mod settlement_order;
 mod timeline;
@@ -74,7 +73,6 @@ pub(crate) use self::opening_keys::DeferredKeys;
 pub use self::opening_keys::OPENING_KEYS_PER_BLOCK;
 pub(crate) use self::references::References;
 pub(crate) use self::revocation::BidSigners;
-pub(crate) use self::set_off::SetOffLimits;
 pub use self::settlement_order::SETTLED_BIDDERS_PER_BLOCK;
 use self::timeline::PendingIndex;
 pub(crate) use self::timeline::{ReceiptAmounts, Timeline};
@@ -161,9 +159,6 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version6Sections`].
     #[borsh(skip)]
     pub deferred_keys: DeferredKeys,
-    /// In [`crate::sections::Version6Sections`].
-    #[borsh(skip)]
-    pub set_off_limits: SetOffLimits,
 }
 
 impl Market {
@@ -339,7 +334,6 @@ impl<'a> MarketExecution<'a> {
         self.market.usage.record_finish(&auction);
         self.market.bid_signers.remove_auction(id);
         self.market.original_cutoffs.remove(&id);
-        self.market.set_off_limits.remove(&id);
         self.market.timeline.limits.remove_auction((auction.summary.cutoff_ms, id));
         self.events.push(LedgerEvent::AuctionFinished { auction });
         self.market.collection.needs_retry = true;

@@ -104,8 +104,7 @@ impl MarketExecution<'_> {
             market.holds.add_claim(account_index, request, balances)
         });
         let is_in_arrears = self.has_arrears_at_cutoff(account_index, cutoff_ms)
-            || (is_lender
-                && self.market.has_postponed_default(key.1, account_index, self.rules_version));
+            || (is_lender && self.market.has_postponed_default(account_index));
         let market = &mut self.market;
         if is_pending {
             // Repayments free credit only once the principal is within the limit.

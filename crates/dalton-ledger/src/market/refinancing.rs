@@ -48,23 +48,15 @@ impl Market {
             .ok_or(TransactionResult::InvalidRefinancing)
     }
 
-    /// Returns the lender's loans that an auction with `terms` refinances, as of its cutoff.
-    pub(super) fn iter_refinanced_loans(
+    /// Returns the lender's loans that an auction with `terms` can replace, as of its cutoff.
+    fn iter_replaceable_loans(
         &self,
         terms: &AuctionTerms,
         lender: u32,
     ) -> impl Iterator<Item = AccruedLoan> {
         let list_loans =
             move |id| self.loans.iter_bidder_loans(id, lender, terms.clearing.cutoff_ms);
-        terms.refinances.into_iter().flat_map(list_loans)
-    }
-
-    fn iter_replaceable_loans(
-        &self,
-        terms: &AuctionTerms,
-        lender: u32,
-    ) -> impl Iterator<Item = AccruedLoan> {
-        self.iter_refinanced_loans(terms, lender).filter(|loan| {
+        (terms.refinances.into_iter().flat_map(list_loans)).filter(|loan| {
             loan.record.status == LoanStatus::Active && get_replaceable_cents(loan) > 0
         })
     }
@@ -73,20 +65,9 @@ impl Market {
         self.iter_replaceable_loans(terms, lender).map(|loan| get_replaceable_cents(&loan)).sum()
     }
 
-    /// Returns whether `lender` is in arrears during a grace period that it can have caused. Rules version 5
-    /// ignores a period that began at or after the original cutoff of the auction `id`, because the
-    /// lender could have renewed its loans at that cutoff.
-    pub(super) fn has_postponed_default(
-        &self,
-        id: AuctionId,
-        lender: u32,
-        rules_version: RulesVersion,
-    ) -> bool {
-        let original_ms =
-            self.original_cutoffs.get(&id).filter(|_| rules_version >= RulesVersion::V5);
-        self.collection.debts.is_in_arrears(lender)
-            && (self.grace.find_postponement_start(lender))
-                .is_some_and(|start_ms| original_ms.is_none_or(|&cutoff_ms| start_ms < cutoff_ms))
+    /// Returns whether `lender` is in arrears during a grace period that it can have caused.
+    pub(super) fn has_postponed_default(&self, lender: u32) -> bool {
+        self.collection.debts.is_in_arrears(lender) && self.grace.has_postponement_period(lender)
     }
 
     /// Returns whether the auction `id` has given `lender` a loan, or still can.
@@ -123,32 +104,25 @@ impl MarketExecution<'_> {
         awarded_cents: u64,
     ) -> (u64, usize) {
         let (mut cash_cents, mut payment_count) = (awarded_cents, 0);
-        for loan in Vec::from_iter(self.market.iter_replaceable_loans(terms, lender)) {
-            let cents @ 1.. = cash_cents.min(get_replaceable_cents(&loan)) else { break };
+        for previous in Vec::from_iter(self.market.iter_replaceable_loans(terms, lender)) {
+            let cents @ 1.. = cash_cents.min(get_replaceable_cents(&previous)) else { break };
+            let mut loan = previous;
+            let had_period = self.market.grace.has_period(loan.terms.auctioneer.index);
+            // The new loan takes over the credit that this one uses.
+            loan.terms.list = None;
             // Principal that negative interest cancels stays until a collection, which frees its credit.
-            let is_final = cents == loan.record.principal_cents.max(loan.get_due_cents());
+            let is_final = cents == previous.record.principal_cents.max(previous.get_due_cents());
             let payment = Payment { principal_cents: cents, paid_cents: cents, is_final };
-            self.pay_from_award(loan, payment, terms.clearing.cutoff_ms);
+            self.record_payment(&mut loan, payment, terms.clearing.cutoff_ms);
+            self.market.collection.debts.update_active_loan(&previous, &loan);
+            self.market.end_paid_period(loan.terms.auctioneer.index);
+            if had_period
+                && !self.market.collection.debts.is_in_arrears(loan.terms.auctioneer.index)
+            {
+                self.market.correct_credit(&loan, 0, terms.clearing.cutoff_ms);
+            }
             (cash_cents, payment_count) = (cash_cents - cents, payment_count + 1);
         }
         (cash_cents, payment_count)
-    }
-
-    /// Records a payment that moves no cash and frees no credit, because the award takes that over.
-    pub(super) fn pay_from_award(
-        &mut self,
-        previous: AccruedLoan,
-        payment: Payment,
-        cutoff_ms: Timestamp,
-    ) {
-        let (mut loan, borrower) = (previous, previous.terms.auctioneer.index);
-        let had_period = self.market.grace.has_period(borrower);
-        loan.terms.list = None;
-        self.record_payment(&mut loan, payment, cutoff_ms);
-        self.market.collection.debts.update_active_loan(&previous, &loan);
-        self.market.end_paid_period(borrower);
-        if had_period && !self.market.collection.debts.is_in_arrears(borrower) {
-            self.market.correct_credit(&loan, 0, cutoff_ms, self.rules_version);
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_auction::FinalBid;
+use dalton_auction::{FinalBid, clear_bids};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionTerms, BidAward, BidOutcome, BidderLimits,
     BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion, Timestamp,
@@ -86,7 +86,7 @@ impl Market {
     }
 
     fn clear_auction(
-        &mut self,
+        &self,
         closed: &ClosedAuction,
         terms: &AuctionTerms,
         limits: Arc<[BidderLimits]>,
@@ -102,7 +102,7 @@ impl Market {
         let create_bid =
             |&(_, index, bidder_index)| FinalBid { bidder_index, content: closed.contents[index] };
         let bids: Vec<_> = ledger_order.iter().map(create_bid).collect();
-        let (clearing, limits) = self.clear_with_set_offs(closed, terms, &bids, limits);
+        let clearing = clear_bids(terms, &bids, &limits);
         let mut outcomes = vec![(EventStatus::Valid, None); bids.len()];
         let cleared = clearing.statuses.into_iter().zip(clearing.awards);
         for ((_, index, bidder_index), (status, award)) in ledger_order.into_iter().zip(cleared) {
@@ -208,7 +208,7 @@ impl MarketExecution<'_> {
         self.finish_auction(closed.id, AuctionPhase::Settled { height, time_ms, result });
     }
 
-    /// Records the bidder's loans. Returns the number of its bids and payments, and the cash for the caller to pay.
+    /// Records the bidder's loans. Returns the number of its bids and replaced loans, and the cash for the caller to pay.
     fn settle_next_bidder(
         &mut self,
         closed: &ClosedAuction,
@@ -228,21 +228,12 @@ impl MarketExecution<'_> {
             .collect();
         let awards: Vec<BidAward> = bids.iter().filter_map(|bid| bid.award).collect();
         let awarded_cents = awards.iter().map(|award| award.amount_cents).sum();
-        let (auction_id, mut limits) = (closed.id, progress.limits[bidder_index]);
-        let (added_cents, replaced_count) = self.replace_loans(terms, bidder.index, awarded_cents);
-        let set_off_cents =
-            self.market.get_set_off_cents(auction_id, bidder.index, limits, awarded_cents);
-        let (prepaid_cents, interest_count) =
-            self.set_off_interest(terms, bidder.index, set_off_cents);
+        let (cash_cents, payment_count) = self.replace_loans(terms, bidder.index, awarded_cents);
 
-        let first = LoanId { auction_id, index: progress.loan_count };
         let market = &mut self.market;
         if !awards.is_empty() {
             if let Some(list) = ListId::from_terms(closed.auctioneer, terms) {
-                market
-                    .credit_lines
-                    .edit_line(list, bidder.key)
-                    .draw_credit(added_cents - prepaid_cents);
+                market.credit_lines.edit_line(list, bidder.key).draw_credit(cash_cents);
             }
             market.loans.add_loans(
                 closed.id,
@@ -252,10 +243,12 @@ impl MarketExecution<'_> {
                 &awards,
                 self.time_ms,
             );
+            let first = LoanId { auction_id: closed.id, index: progress.loan_count };
             market.register_loans(first, awards.len() as u32);
         }
 
         let (bid_count, first_loan_index) = (bids.len(), progress.loan_count);
+        let (auction_id, mut limits) = (closed.id, progress.limits[bidder_index]);
         if self.rules_version >= RulesVersion::V4 {
             // The auctioneer reads this event. Funds beyond the bids and one lot decide nothing.
             let amounts = bids.iter().filter_map(|bid| Some(bid.content?.amount_cents));
@@ -265,10 +258,9 @@ impl MarketExecution<'_> {
         let settlement =
             BidderSettlement { auction_id, bidder: bidder.key, limits, bids, first_loan_index };
         self.events.push(LedgerEvent::BidderSettled { settlement });
-        let prepaid_count = self.set_off_principal(first, prepaid_cents, terms.clearing.cutoff_ms);
         progress.settled_bidder_count += 1;
         progress.settled_bid_count += bid_count as u32;
         progress.loan_count += awards.len() as u32;
-        (bid_count + replaced_count + interest_count + prepaid_count, added_cents - set_off_cents)
+        (bid_count + payment_count, cash_cents)
     }
 }

@@ -88,7 +88,7 @@ impl MarketExecution<'_> {
             let mut loan = loan.expect("an unpaid loan is retained").accrue_until_zero();
             let payment = loan.split_payment(0);
             self.record_payment(&mut loan, payment, zero_ms);
-            self.market.correct_credit(&loan, payment.principal_cents, zero_ms, self.rules_version);
+            self.market.correct_credit(&loan, payment.principal_cents, zero_ms);
         }
     }
 }

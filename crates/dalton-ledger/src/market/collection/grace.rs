@@ -76,10 +76,8 @@ impl Grace {
         self.periods.contains_key(&account)
     }
 
-    /// If the account's period is a postponement's, returns the maturity since which it has been short.
-    pub fn find_postponement_start(&self, account: u32) -> Option<Timestamp> {
-        let period = self.periods.get(&account).filter(|period| period.end.is_postponement)?;
-        Some(period.deadline_ms.subtract_ms(MAX_GRACE_MS))
+    pub fn has_postponement_period(&self, account: u32) -> bool {
+        self.periods.get(&account).is_some_and(|period| period.end.is_postponement)
     }
 
     pub fn has_period_after(&self, account: u32, time_ms: Timestamp) -> bool {

@@ -234,13 +234,7 @@ impl MarketExecution<'_> {
                 Some((account, node)) => {
                     self.release_account(round, account, &node, balances);
                     round.phase = Phase::ReleaseAccounts;
-                    let time_ms = round.get_effective_time();
-                    let mut step_count = 1 + self.market.count_correction_steps(time_ms);
-                    if self.rules_version >= RulesVersion::V5 {
-                        let paid_cents = node.owed_cents - node.shortfall_cents;
-                        step_count += self.market.record_collection(account, paid_cents, time_ms);
-                    }
-                    return step_count;
+                    return 1 + self.market.count_correction_steps(round.get_effective_time());
                 }
                 None => Phase::Finished,
             },
@@ -387,12 +381,7 @@ impl MarketExecution<'_> {
         if !has_event && !self.market.grace.has_period(borrower.index) {
             return 1;
         }
-        self.market.correct_credit(
-            &loan,
-            payment.principal_cents,
-            round.get_effective_time(),
-            self.rules_version,
-        );
+        self.market.correct_credit(&loan, payment.principal_cents, round.get_effective_time());
         let step_count = if has_event { STEPS_PER_PAYMENT } else { 1 };
         step_count + self.market.count_correction_steps(round.get_effective_time())
     }

@@ -140,12 +140,7 @@ impl MarketExecution<'_> {
                 self.debit_account(borrower.index, payment.paid_cents, maturity_ms, balances);
                 self.deposit_receipt(lender.index, payment.paid_cents, maturity_ms, balances);
                 self.record_payment(loan, payment, maturity_ms);
-                self.market.correct_credit(
-                    loan,
-                    payment.principal_cents,
-                    maturity_ms,
-                    self.rules_version,
-                );
+                self.market.correct_credit(loan, payment.principal_cents, maturity_ms);
             }
             Ok(payment) if payment.paid_cents <= funds_cents && can_wait => return,
             _ => self.record_default(loan),

@@ -4,9 +4,7 @@
 //! cutoff corrects them, and nothing else does.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{
-    AuctionId, BidderLimits, Direction, RulesVersion, SealedAuction, Timestamp, VoidReason,
-};
+use dalton_types::{AuctionId, BidderLimits, Direction, SealedAuction, Timestamp, VoidReason};
 
 use super::PendingAccounts;
 use crate::balances::Balances;
@@ -125,7 +123,6 @@ impl Market {
         loan: &AccruedLoan,
         principal_cents: u64,
         time_ms: Timestamp,
-        rules_version: RulesVersion,
     ) {
         let borrower = loan.get_parties().1.index;
         let mut limits = std::mem::take(&mut self.timeline.limits);
@@ -134,7 +131,7 @@ impl Market {
             let is_lender = terms.clearing.direction == Direction::LowestRateFirst
                 && summary.auctioneer != loan.get_parties().1.key;
             correction.is_in_arrears = self.owes_arrears_at(borrower, summary.cutoff_ms)
-                || (is_lender && self.has_postponed_default(id, borrower, rules_version));
+                || (is_lender && self.has_postponed_default(borrower));
         });
         limits.edit_corrections(loan.record.bidder.index, time_ms, |id, correction| {
             let (auction, auctioneer) = (&self.auctions[&id], loan.terms.auctioneer);
@@ -176,12 +173,6 @@ impl Market {
         Some(self.get_limits(&corrected, list))
     }
 
-    /// A lender in arrears must let its loans be collected, because its own lenders wait for that money.
-    pub(in crate::market) fn can_replace_loans(&self, id: AuctionId, lender: u32) -> bool {
-        let correction = self.timeline.limits.find_correction(id, lender);
-        correction.is_some_and(|correction| !correction.is_in_arrears)
-    }
-
     /// Returns the limits with which rules version 3 clears the auction.
     pub(in crate::market) fn get_corrected_limits(
         &self,
@@ -189,11 +180,12 @@ impl Market {
         participant: &Participant,
         list: Option<ListId>,
     ) -> BidderLimits {
-        let lender = participant.account_index;
-        let replaceable_cents = match self.can_replace_loans(id, lender) {
-            true => self.sum_replaceable_cents(&self.auctions[&id].terms, lender),
-            false => 0,
-        };
+        // A lender in arrears must let its loans be collected, because its own lenders wait for that money.
+        let correction = self.timeline.limits.find_correction(id, participant.account_index);
+        let replaceable_cents =
+            correction.filter(|correction| !correction.is_in_arrears).map_or(0, |_| {
+                self.sum_replaceable_cents(&self.auctions[&id].terms, participant.account_index)
+            });
         let limits = self
             .apply_correction(id, participant, list, replaceable_cents)
             .unwrap_or_else(|| self.get_limits(participant, list));

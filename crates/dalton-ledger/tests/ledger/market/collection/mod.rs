@@ -4,6 +4,7 @@ mod arrears;
 mod graphs;
 mod halts;
 mod histories;
+mod linked_refinancings;
 mod mixed_operations;
 mod moved_cutoffs;
 mod ordering;
@@ -11,7 +12,6 @@ mod postponement;
 mod privacy;
 mod reference_model;
 mod refinancing;
-mod set_offs;
 mod version_1_order;
 mod zero_arrears;
 
