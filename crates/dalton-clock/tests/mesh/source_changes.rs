@@ -182,9 +182,14 @@ fn backward_step_at_a_reboot_is_reverted_when_the_missing_validator_returns() {
     }
 }
 
-/// Validators 5 and 6 of seven are down while the sources of 0 to 2 step back by 3 s. The first
-/// `restart_count` processes are stopped across that step.
-fn assert_step_during_restart_is_reverted(restart_count: usize, has_rebooted: bool, seed: u64) {
+/// Validators 5 and 6 of seven are down while the sources of 0 to 2 step back by 3 s. The processes
+/// of `restarted` are stopped across that step. Each missing validator returns after its delay.
+fn assert_step_during_restart_is_reverted(
+    restarted: std::ops::Range<usize>,
+    has_rebooted: bool,
+    return_delays_ns: [i64; 2],
+    seed: u64,
+) {
     let start_process = |mesh: &mut Mesh, index: usize| {
         mesh.start_process(index);
         let committed = mesh.ledger.get_clock_state(to_validator(index));
@@ -196,17 +201,17 @@ fn assert_step_during_restart_is_reverted(restart_count: usize, has_rebooted: bo
     mesh.run_for(80 * SECOND);
     mesh.machines[5..].iter_mut().for_each(|machine| machine.clock = None);
     mesh.run_for(3 * SECOND + seed as i64 * 83 * MILLISECOND);
-    mesh.machines[..restart_count].iter_mut().for_each(|machine| machine.clock = None);
+    mesh.machines[restarted.clone()].iter_mut().for_each(|machine| machine.clock = None);
     mesh.machines[..3].iter_mut().for_each(|machine| machine.step_source(-3 * SECOND, None));
     mesh.run_for(400 * MILLISECOND);
-    for index in 0..restart_count {
+    for index in restarted {
         if has_rebooted {
             mesh.machines[index].reset_uptime(mesh.now_ns);
         }
         start_process(&mut mesh, index);
     }
-    for index in 5..7 {
-        mesh.run_for(10 * SECOND);
+    for (index, delay_ns) in (5..7).zip(return_delays_ns) {
+        mesh.run_for(delay_ns);
         start_process(&mut mesh, index);
     }
     mesh.run_for(5 * SECOND);
@@ -219,7 +224,7 @@ fn backward_step_during_a_restart_is_reverted_when_the_missing_validators_return
     for seed in 0..12 {
         for restart_count in 1..=5 {
             println!("seed={seed}, restart_count={restart_count}");
-            assert_step_during_restart_is_reverted(restart_count, false, seed);
+            assert_step_during_restart_is_reverted(0..restart_count, false, [10 * SECOND; 2], seed);
         }
     }
 }
@@ -228,7 +233,16 @@ fn backward_step_during_a_restart_is_reverted_when_the_missing_validators_return
 #[test]
 #[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
 fn known_issue_backward_step_at_a_reboot_of_three_of_seven_machines_is_not_reverted() {
-    assert_step_during_restart_is_reverted(3, true, 0);
+    assert_step_during_restart_is_reverted(0..3, true, [10 * SECOND; 2], 0);
+}
+
+/// A validator whose own source has not stepped keeps no previous time across its restart.
+#[test]
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_backward_step_during_a_restart_of_the_accurate_validators_is_not_reverted() {
+    for seed in 0..12 {
+        assert_step_during_restart_is_reverted(0..5, false, [10 * SECOND, 100 * MILLISECOND], seed);
+    }
 }
 
 /// The restarted validator has no measurement of the stopped one.
