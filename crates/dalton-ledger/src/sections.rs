@@ -167,8 +167,6 @@ pub(crate) struct Version6Sections {
     removed_keys: RemovedKeys,
     payments: Payments,
     deferred_keys: DeferredKeys,
-    /// Always zero.
-    _reserved: u32,
 }
 
 impl Version6Sections {
@@ -177,7 +175,6 @@ impl Version6Sections {
             removed_keys: head.registry.removed_keys.clone(),
             payments: head.money.payments.clone(),
             deferred_keys: head.market.deferred_keys.clone(),
-            _reserved: 0,
         }
     }
 
