@@ -27,6 +27,7 @@ async def run_record(options: Namespace) -> bool:
         options.duration,
         options.rate,
         options.seed,
+        options.rare_cases,
     )
     return True
 
@@ -61,6 +62,9 @@ def parse_options() -> Namespace:
     record.add_argument("--key", type=Path, required=True, help="a funded operator and auctioneer")
     record.add_argument("--duration", type=float, help="seconds; default: until SIGINT or SIGTERM")
     record.add_argument("--seed", type=int, help="add random histories, which create operators")
+    record.add_argument(
+        "--rare-cases", action="store_true", help="also cause a default, and then print one line"
+    )
     check = commands.add_parser("check", help="read the chain back, and check a recording")
     check.set_defaults(run=run_check)
     check.add_argument("--faults", type=Path, help="the fault intervals, if known")

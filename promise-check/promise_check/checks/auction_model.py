@@ -528,7 +528,8 @@ class AuctionModel:
             return result
         auction, time_ms = self.auctions[postponement.auction_id], self.collection.time_ms
         last_ms = min(time_ms, auction.original_cutoff_ms or time_ms) + MAX_NOTICE_MS
-        if not auction.terms.cutoff_ms < postponement.cutoff_ms <= last_ms:
+        first_ms = max(auction.terms.cutoff_ms + 1, time_ms + MIN_NOTICE_MS)
+        if not first_ms <= postponement.cutoff_ms <= last_ms:
             return Result.INVALID_AUCTION_TIMES
         if certified_result == Result.CUTOFF_CONFLICT:
             return Result.CUTOFF_CONFLICT

@@ -25,7 +25,7 @@ from ..history import (
 from ..recorder.connection import open_connections
 from ..report import print_verdict
 from .cluster import ARCHIVES, OLD_CLOCK_OFFSET_MS, Cluster
-from .injector import ClusterError, Injector
+from .injector import HEALTH_TIMEOUT_S, ClusterError, Injector
 from .privacy import PRIVATE_VALIDATOR, check_private_reads
 from .proxy import LinkConditions
 from .statements import check_account_streams, check_statements, fetch_statements
@@ -46,17 +46,23 @@ def check_no_false_penalty(clock_status: bytes) -> Verdict:
 
 @contextlib.asynccontextmanager
 async def run_recorder(
-    cluster: Cluster, options: Namespace, clock_offset_ms: int
-) -> AsyncIterator[None]:
-    """Record during the block, in a process of its own that is clear of the proxy's load."""
+    cluster: Cluster, options: Namespace, clock_offset_ms: int, *arguments: str
+) -> AsyncIterator[asyncio.StreamReader]:
+    """Record during the block, in a process of its own that is clear of the proxy's load.
+
+    Yields its standard output.
+    """
     command = [sys.executable, "-m", "promise_check", "record", f"--rate={options.rate}"]
     command.append(f"--seed={options.seed - clock_offset_ms}")
     command += [f"--genesis={cluster.genesis_path}", f"--endpoints={cluster.endpoints_path}"]
     command += [f"--key={cluster.operator_key_path}", f"--directory={cluster.directory}"]
     environment = {**os.environ, CLOCK_OFFSET_VARIABLE: str(clock_offset_ms)}
-    recorder = await asyncio.create_subprocess_exec(*command, env=environment)
+    recorder = await asyncio.create_subprocess_exec(
+        *command, *arguments, env=environment, stdout=subprocess.PIPE
+    )
+    assert recorder.stdout
     try:
-        yield
+        yield recorder.stdout
     finally:
         if recorder.returncode is None:
             recorder.terminate()
@@ -69,8 +75,12 @@ async def record_old_history(injector: Injector, options: Namespace) -> None:
     cluster = injector.cluster
     await injector.wait_until_healthy()
     await asyncio.to_thread(cluster.register_archives)
-    async with run_recorder(cluster, options, OLD_CLOCK_OFFSET_MS):
+    async with run_recorder(cluster, options, OLD_CLOCK_OFFSET_MS, "--rare-cases") as output:
         await asyncio.sleep(OLD_HISTORY_S)
+        try:
+            await asyncio.wait_for(output.readline(), HEALTH_TIMEOUT_S)
+        except TimeoutError:
+            raise ClusterError(f"the rare cases took over {HEALTH_TIMEOUT_S} s") from None
         await injector.wait_until_healthy()
         cluster.kill_validators(cluster.validators)
         start_ms = get_time_ms() + OLD_CLOCK_OFFSET_MS

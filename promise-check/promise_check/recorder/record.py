@@ -25,6 +25,7 @@ from ..formats.responses import Status
 from ..history import OLD_HISTORY_FILE, HistoryWriter
 from .client import Client
 from .connection import Connection, fetch_archive_endpoints, open_connections, run_in_background
+from .rare_cases import RareCases
 from .workload import Workload
 
 CLIENT_COUNT = 6
@@ -86,6 +87,7 @@ async def record_history(
     duration_s: float | None,
     operations_per_s: float,
     seed: int | None,
+    has_rare_cases: bool,
 ) -> None:
     """Record until `duration_s` has passed, or until SIGINT or SIGTERM."""
     old_ids = load_old_ids(genesis, history_path.with_name(OLD_HISTORY_FILE))
@@ -102,11 +104,18 @@ async def record_history(
         keys = [operator_key] + [Ed25519PrivateKey.generate() for _ in range(CLIENT_COUNT)]
         clients = [Client(key, genesis.chain_id, await connect_validators()) for key in keys]
         workload = Workload(clients[0], clients[1:])
+        rare_cases = None
+        if has_rare_cases:
+            borrower = Client(
+                Ed25519PrivateKey.generate(), genesis.chain_id, await connect_validators()
+            )
+            rare_cases = RareCases(workload.operator, borrower)
         interval_s = len(endpoints) / TOTAL_POLLS_PER_S
         connections = await connect_validators()
         polls = [poll_validator(item, workload, interval_s) for item in connections]
         polls += [poll_history(item, workload, old_ids) for item in connections]
         polls.append(poll_archives(connections, workload, old_ids))
-        async with run_in_background([workload.generate_load(operations_per_s, seed), *polls]):
+        load = workload.generate_load(operations_per_s, seed, rare_cases)
+        async with run_in_background([load, *polls]):
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(stop_event.wait(), duration_s)

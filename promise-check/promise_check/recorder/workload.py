@@ -27,6 +27,7 @@ from ..history import get_time_ms
 from .accounts import run_account_lifecycles
 from .client import LIFETIME_MS, Client
 from .random_accounts import run_account_histories
+from .rare_cases import RareCases
 from .sealed_auctions import SealedAuctionWorkload
 
 FUNDING_CENTS = 10_000_000
@@ -143,7 +144,10 @@ class Workload:
         await asyncio.sleep(random.uniform(*HALT_DURATIONS_S))
         await self.operator.commit_operation(MarketControl(is_halt=False))
 
-    async def run_halts(self) -> None:
+    async def run_halts(self, rare_cases: RareCases | None) -> None:
+        if rare_cases:
+            await rare_cases.send_cases()
+            print("recorded the rare cases", flush=True)
         while True:
             await asyncio.sleep(random.uniform(*HALT_INTERVALS_S))
             # The end of the load must not leave the market halted.
@@ -153,7 +157,9 @@ class Workload:
             finally:
                 await halt
 
-    async def generate_load(self, operations_per_s: float, seed: int | None) -> None:
+    async def generate_load(
+        self, operations_per_s: float, seed: int | None, rare_cases: RareCases | None
+    ) -> None:
         """Start operations at random times, whether or not earlier ones have finished."""
         await asyncio.gather(
             *(self.create_account(client.public_key, FUNDING_CENTS) for client in self.clients),
@@ -167,7 +173,7 @@ class Workload:
         }
         async with asyncio.TaskGroup() as group:
             group.create_task(self.run_auctions(group))
-            group.create_task(self.run_halts())
+            group.create_task(self.run_halts(rare_cases))
             group.create_task(run_account_lifecycles(self.operator, self.clients[0].public_key))
             group.create_task(self.sealed.run_auctions(group))
             if seed is not None:
