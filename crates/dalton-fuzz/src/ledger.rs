@@ -26,6 +26,7 @@ pub fn create_chains() -> Vec<Vec<u8>> {
         [blocks.len(), 2]
             .map(|length| encode_chain(1000, blocks[..length].iter().map(Vec::as_slice))),
     );
+    chains.push(encode_chain(1000, crate::controls::create_blocks().iter().map(Vec::as_slice)));
     chains
 }
 
@@ -51,7 +52,7 @@ pub fn check_chain(input: &[u8]) {
 fn execute_chain(mut input: &[u8]) -> (Ledger, Snapshot) {
     let mut ledger = Ledger::from_genesis(CHAIN.context.clone(), &CHAIN.genesis, None).unwrap();
     let mut keys: Vec<_> = CHAIN.genesis.accounts.iter().map(|entry| entry.public_key).collect();
-    let supply_cents = sum_supply(&ledger, &keys);
+    let genesis_cents = sum_supply(&ledger, &keys);
     let blocks = std::iter::from_fn(|| EncodedBlock::deserialize(&mut input).ok());
     for (distance_ms, payload) in blocks.take(MAX_BLOCK_COUNT) {
         let (_, transactions) = execute_block(&mut ledger, distance_ms, payload);
@@ -62,7 +63,12 @@ fn execute_chain(mut input: &[u8]) -> (Ledger, Snapshot) {
                 keys.push(public_key);
             }
         }
-        assert_eq!(sum_supply(&ledger, &keys), supply_cents, "a block changed the money supply");
+        let supply = ledger.get_money_supply_at(ledger.get_height()).unwrap();
+        assert_eq!(
+            u128::from(sum_supply(&ledger, &keys)) + u128::from(supply.redeemed_cents),
+            u128::from(genesis_cents) + u128::from(supply.issued_cents),
+            "a block changed the money supply by other than its issues and redemptions"
+        );
     }
     while ledger.get_height() == Height(0)
         || !ledger.get_height().0.is_multiple_of(SNAPSHOT_INTERVAL_BLOCKS)
@@ -161,7 +167,68 @@ pub fn check_account_table(input: &[u8]) {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
+
+    /// Returns the number of variants of an enum, whose tag is its encoding's first byte.
+    fn count_variants<T: BorshDeserialize>() -> usize {
+        let is_known = |&tag: &u8| {
+            // Without fields, a known tag decodes or runs out of input.
+            T::deserialize(&mut &[tag][..])
+                .err()
+                .is_none_or(|it| !it.to_string().contains("variant"))
+        };
+        (0..=u8::MAX).take_while(is_known).count()
+    }
+
+    #[test]
+    fn seeds_have_every_operation_change_and_version() {
+        let blocks = [crate::auctions::create_blocks(), crate::controls::create_blocks()];
+        let transactions = [create_transactions(), blocks.concat().concat()].concat();
+        let bodies = || transactions.iter().map(Transaction::get_body);
+        let operation_tags = BTreeSet::from_iter(bodies().map(|it| encode(&it.operation)[0]));
+        assert_eq!(operation_tags.len(), count_variants::<Operation>(), "{operation_tags:?}");
+        let changes = bodies().flat_map(|body| match &body.operation {
+            Operation::UpdateConfiguration { update, .. } => update.changes.as_slice(),
+            _ => &[],
+        });
+        let change_tags = BTreeSet::from_iter(changes.map(|change| encode(change)[0]));
+        assert_eq!(change_tags.len(), count_variants::<ConfigurationChange>(), "{change_tags:?}");
+        assert_eq!(BTreeSet::from_iter(bodies().map(|body| body.version)), [1, 2, 3].into());
+    }
+
+    #[test]
+    fn control_snapshot_loads_without_a_panic_after_any_bit_flip() {
+        let snapshot = create_snapshots().pop().unwrap();
+        let loads_changed = |&index: &usize| {
+            let mut changed = snapshot.clone();
+            changed[index / 8] ^= 1 << (index % 8);
+            restore_ledger(&changed).is_some()
+        };
+        let bit_count = 8 * snapshot.len();
+        assert!((1..bit_count).contains(&(0..bit_count).filter(loads_changed).count()));
+    }
+
+    #[test]
+    fn control_seed_succeeds_until_its_last_block() {
+        let mut ledger = Ledger::from_genesis(CHAIN.context.clone(), &CHAIN.genesis, None).unwrap();
+        for block in crate::controls::create_blocks().split_last().unwrap().1 {
+            let (output, _) =
+                execute_block(&mut ledger, 1000, block.iter().flat_map(encode).collect());
+            assert_eq!(output.results.len(), block.len());
+            for (result, transaction) in output.results.iter().zip(block) {
+                let operation = &transaction.get_body().operation;
+                // The seed has surplus confirmations of the key, and bids for the cancelled auction.
+                let is_expected_failure = matches!(
+                    result,
+                    Some(TransactionResult::StaleKeyGenerationStep | TransactionResult::BidLate)
+                );
+                let is_success = result.is_some_and(|it| it.is_success());
+                assert!(is_success || is_expected_failure, "{operation:?} has {result:?}");
+            }
+        }
+    }
 
     #[test]
     fn auction_seed_reaches_the_maturity_of_its_loans() {

@@ -8,6 +8,7 @@ mod auctions;
 mod audit;
 mod client;
 pub mod cluster;
+mod controls;
 mod files;
 mod ledger;
 mod peer;

@@ -14,6 +14,7 @@ pub const SNAPSHOT_INTERVAL_BLOCKS: u64 = 8;
 pub static CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
     let mut chain = TestChain::with_genesis_change(&[1; VALIDATOR_COUNT], 3, |genesis| {
         genesis.parameters.snapshot_interval_blocks = SNAPSHOT_INTERVAL_BLOCKS;
+        genesis.parameters.operator_controls = Some(OperatorControls::default());
     });
     Arc::make_mut(&mut chain.context).scheme = Arc::new(ForgeableScheme::default());
     chain
@@ -62,7 +63,7 @@ pub fn create_update() -> ConfigurationUpdate {
     ConfigurationUpdate { configuration_hash: CHAIN.context.configuration_hash, changes }
 }
 
-/// Returns every operation. The configuration update is last.
+/// Returns operations that need no sealing key and no earlier block. The configuration update is last.
 pub fn create_transactions() -> Vec<Transaction> {
     let get_account = |index: usize| CHAIN.genesis.accounts[index].public_key;
     let from_operator = |operation| sign_operation(get_account(0), 0, operation);

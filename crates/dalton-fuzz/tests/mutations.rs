@@ -65,7 +65,7 @@ define_tests! {
     peer_packet: 3000,
     peer_datagrams: 10_000,
     proof_relay: 10_000,
-    validator: 150,
+    validator: 300,
     state_sync: 200,
     client_requests: 10_000,
     client_responses: 10_000,

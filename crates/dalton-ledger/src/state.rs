@@ -156,6 +156,9 @@ impl State {
         if head.rules_version == RulesVersion::V1 {
             head.unusable_keys.check_accounts(&context, accounts.iter_keys());
         }
+        if !head.registry.has_all_records(&accounts) {
+            return Err(create_error("a customized account has no record"));
+        }
         head.restore_from_accounts(&accounts);
         head.market.restore_version_1_loans();
         head.market.restore_zero_times();

@@ -7,18 +7,23 @@ use dalton_consensus::Message;
 use dalton_types::{Digest, decode, encode};
 use dalton_validator::PeerMessage;
 
-const CUTOFF_KIND_COUNT: u8 = 8;
-const STREAM_KIND_COUNT: u8 = 5;
-pub const KIND_COUNT: u8 = CUTOFF_KIND_COUNT + 21 + STREAM_KIND_COUNT;
+/// The first kind of each enum in [`get_kind`], and the end of the last one. Each has spare kinds.
+const FIRST_KINDS: [u8; 7] = [0, 28, 39, 50, 56, 61, 72];
+pub const KIND_COUNT: u8 = FIRST_KINDS[6];
 
-/// Returns a number below [`KIND_COUNT`] for the variant of `message`.
+/// Returns a distinct number below [`KIND_COUNT`] for each variant of `message`.
 pub fn get_kind(message: &PeerMessage) -> u8 {
-    match message {
-        PeerMessage::Consensus(Message::Cutoff { content, .. }) => encode(content)[0],
-        PeerMessage::Consensus(Message::Stream(message)) => KIND_COUNT - 2 - encode(message)[0],
-        PeerMessage::Consensus(message) => (CUTOFF_KIND_COUNT + encode(message)[0]) % KIND_COUNT,
-        _ => KIND_COUNT - 1,
-    }
+    let (enum_index, encoding) = match message {
+        PeerMessage::Consensus(Message::Cutoff { content, .. }) => (1, encode(content)),
+        PeerMessage::Consensus(Message::Stream(message)) => (2, encode(message)),
+        PeerMessage::Consensus(Message::Close(message)) => (3, encode(message)),
+        PeerMessage::Consensus(Message::Process(message)) => (4, encode(message)),
+        PeerMessage::Consensus(message) => (0, encode(message)),
+        message => (5, encode(message)),
+    };
+    let kind = FIRST_KINDS[enum_index] + encoding[0];
+    assert!(kind < FIRST_KINDS[enum_index + 1], "FIRST_KINDS has no kind for {message:?}");
+    kind
 }
 
 #[derive(Arbitrary, Clone, Copy, Debug)]

@@ -71,6 +71,13 @@ impl DailyTotal {
 }
 
 impl Registry {
+    /// Returns whether each customized one of `accounts` has its record.
+    pub fn has_all_records(&self, accounts: &Accounts) -> bool {
+        (0..accounts.get_count())
+            .filter(|&index| self.customized_indexes.contains(index))
+            .all(|index| self.records.contains_key(&index))
+    }
+
     /// Must be called on a new or decoded registry.
     pub fn restore_operators(&mut self, accounts: &Accounts) {
         for (key, index) in accounts.iter_keys().zip(0..) {
