@@ -7,3 +7,5 @@
 **Fix.** A process-wide mutex covers the call.
 
 **Test.** `test_threads_open_the_first_hardware_keys_of_a_process_concurrently`.
+
+**Cost.** Threads that open hardware keys wait for each other's `C_Initialize`. Signing is unchanged.

@@ -12,3 +12,5 @@ It learned of an equivocation only from a report that cited such a list. But its
 **Test.** `an_owner_that_signs_two_batches_for_a_slot_does_not_degrade_the_close_of_an_honest_leader`, and the scenario without its mark.
 
 **What remains.** A voter answers one request per close. If a list has both unknown and conflicting ids, the leader requests only the unknown ones, and the close can still be `degraded`.
+
+**Cost.** A cutoff's certificate can wait for one more round trip, only while an owner's lists conflict. Not measured.

@@ -11,3 +11,5 @@
 **A fault of the fix,** which the same tester found. It replaced a key as soon as any peer sent the rotation's proof. An absent validator can hold that while the rotated one still waits with its old key, so nobody finished. A key is now replaced only with the recovery's own proof: `waiting_validators_keep_the_old_key_of_a_rotation_that_only_an_absent_one_has_committed`.
 
 **Tests.** `waiting_validators_follow_the_only_finished_one_to_its_rotated_key`, `a_late_installer_follows_the_rotation_of_every_other_key` and `a_late_installer_learns_the_addresses_of_its_peers_from_its_endpoints`.
+
+**Cost.** A waiting validator asks its endpoints every 10 s. A running one is unchanged.

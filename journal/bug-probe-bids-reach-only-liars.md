@@ -14,3 +14,5 @@ So only copies to more than `f` stake are certain, which is 22 instead of 3 with
 **Result.** With 64 validators no bid was missed, and the safe leads were 125, 150 and 150 ms. `cutoff-attack-unsealed` passes. The other two still fail, because their attackers reach only 6 cutoffs of 7 and 14. That is not traced.
 
 **Test.** `known_issue_a_bid_is_late_if_its_three_recipients_are_byzantine` keeps the case.
+
+**Cost.** None in the product. Four resized variants no longer have a client whose first endpoint is Byzantine.

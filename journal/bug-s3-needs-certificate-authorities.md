@@ -7,3 +7,5 @@
 **Fix.** A store that allows plain HTTP gets a client without authorities. Any other names the missing package, on which the Debian package now depends.
 
 **Test.** `only_an_https_store_needs_certificate_authorities`.
+
+**Cost.** The Debian package has one more dependency.

@@ -9,3 +9,5 @@
 **Tests.** `test_statement_passes_a_buffering_proxy`, `only_the_final_failure_answers_a_stream`.
 
 An endless stream still needs a proxy that does not buffer: `test_known_issue_account_stream_stalls_behind_a_buffering_proxy`.
+
+**Cost.** None: the response only ends earlier.

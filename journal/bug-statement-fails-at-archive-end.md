@@ -9,3 +9,5 @@
 **Test.** `a_stream_passes_the_last_block_of_archives_that_lag_beyond_the_retention`.
 
 A suspicion from reading was fixed with it, without a test: the search by time read the last height after the search, so an account stream could skip a block that was stored in between.
+
+**Cost.** A validator keeps the last archived block, and what it can prune only together with that.

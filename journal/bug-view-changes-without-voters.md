@@ -9,3 +9,5 @@
 **Fix.** That reason now needs a reachable voter.
 
 **Test.** `validators_that_have_all_lost_their_logs_stay_in_one_view`.
+
+**Cost.** None known. A leader that cannot vote keeps its view only while it reaches no voter, when nothing could commit.
