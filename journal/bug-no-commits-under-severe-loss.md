@@ -1,4 +1,4 @@
-# Commits pause while half of the packets are lost (open)
+# Commits pause while half of the packets are lost
 
 **Found by** an independent model tester, together with [the backlog after such a loss](bug-backlog-after-heavy-loss.md).
 
@@ -22,6 +22,30 @@ Afterwards the commit gaps grew to 45 s, and none of four runs recovered. Releas
 | Repetitions only after two samples of severe loss | Up to 5.3 s. One sample now suffices under a light load |
 | Repetitions for 120 ms, at up to 150 KB/s | Up to 3.2 s |
 
-**Still open.** The longest pause was 5 to 16 s in 13 seeds. [Bounded copies](congestion-control.md) have shortened it.
+[Bounded copies](congestion-control.md) then shortened the longest pause from 5 to 16 s to under 4.5 s.
 
-**Tests.** The scenario and `loss_of_half_the_packets_causes_only_its_expected_failures_in_other_seeds` expect the failure. `copies_of_a_light_control_load_fit_a_slow_link_under_heavy_loss` bounds the copies.
+## The fix
+
+Traces of the remaining pauses showed three causes:
+
+1. **Bursts.** A burst of 100 ms dropped a vote together with its copy. A link that loses a write and its first copy now spreads five copies over a round trip. While acknowledgements are overdue, it repeats the unacknowledged writes every 50 ms.
+2. **Fetches had no copies.** Half of the chunks were lost, so most blocks needed a fetch, and `Bulk` waited for retransmissions that were lost too. Up to 32 KB/s of it are now copied whenever `Control` gets several copies.
+3. **The window.** It was at its minimum and full of lost packets, so the copies were skipped. They now have 200 KB/s beyond it, and the originals of `Control` have that allowance too.
+
+Longest pause in ms, and the seeds over 2 s:
+
+| Build | `bare-quorum-loss-bursts.toml` | `backlog-after-heavy-loss.toml` |
+| --- | --- | --- |
+| Before | 7,436; 4 of 10 | 4,188; 7 of 10 |
+| [Rounds of probes](bug-alternating-one-way-partitions.md#rounds-of-simultaneous-probes) | 7,976; 9 of 10 | 3,760; 9 of 10 |
+| And 1 and 2 | 2,191; 1 of 10 | 3,719; 7 of 10 |
+| And copies that ignore the window | 3,274; 1 of 10 | 1,222; none of 10 |
+| And 3 instead | 2,026; 1 of 20 | 1,412; none of 15 |
+
+**A wrong step.** Copies that ignored the window paused 64 validators for 16 s. By the code, the leader's copies then fill the window and the pacer ahead of its proposals.
+
+**Cost.** None without loss. A link with bursts sends its `Control` bytes six times for 30 s, unless a queue has overflowed. Under heavy loss the number of copies is bounded as before, so a policer still cannot sustain the loss
+unless it passes less than 3.2 times the originals. The window no longer ends that earlier for a link that carries over 16 KB/s of `Control`, as a leader's does with 64 validators.
+
+**Tests.** The two scenarios, `loss_of_half_the_packets_pauses_commits_in_no_seed`, `later_copies_outlast_a_burst_of_loss` and `copies_carry_light_streams_through_loss_of_half_the_packets`.
+`copies_of_a_light_control_load_fit_a_slow_link_under_heavy_loss` bounds the copies.

@@ -13,7 +13,7 @@ use crate::black_hole::SIZE_TEST_INTERVAL;
 use crate::congestion::CongestionController;
 use crate::connection_id::{ISSUED_ID_BYTES, get_destination_id, has_long_header};
 use crate::rate_limiter::RateLimiter;
-use crate::sender::{get_datagram_capacity, send_datagram};
+use crate::sender::{Sender, get_datagram_capacity, send_datagram};
 use crate::session::{EndReason, SessionSequence};
 use crate::wire::{Datagram, Generation, HEADER_BYTES};
 use crate::{Transmit, TransportEvent};
@@ -173,6 +173,7 @@ impl Link {
         let mut datagram = self.sessions.connection.datagrams().recv();
         if has_ack {
             (self.has_received_ack, self.handshake_packet) = (true, None);
+            self.detect_loss_burst(now);
         }
         if has_ack || event.is_some() || datagram.is_some() {
             // An outage usually ends in both directions, so waiting for an acknowledgement would
@@ -314,7 +315,7 @@ impl Link {
         let is_paced = self.is_backlog_sendable()
             || self.announced_generation != self.sessions.generation
             || self.find_sendable_priority().is_some();
-        let send_deadline = [self.flush_at, sender.and_then(|sender| sender.mirror.get_deadline())]
+        let send_deadline = [self.flush_at, sender.and_then(Sender::get_copy_deadline)]
             .into_iter()
             .flatten()
             .fold(self.get_ping_deadline(), Instant::min);
@@ -341,6 +342,16 @@ impl Link {
         })
     }
 
+    fn detect_loss_burst(&mut self, now: Instant) {
+        let mut controller = self.controller.lock();
+        if let Some(gap) = controller.ack_gap.take()
+            && gap.end - gap.start < OUTAGE_TIMEOUT
+            && self.sessions.current.as_ref().is_some_and(|it| it.sender.has_lost_write(gap))
+        {
+            controller.record_loss_burst(now);
+        }
+    }
+
     fn confirm_reachability(&mut self, now: Instant) {
         self.is_port_closed = false;
         let previous = std::mem::replace(&mut self.last_confirmed_at, now);
@@ -354,7 +365,7 @@ impl Link {
         if let Some(session) = &mut self.sessions.current {
             let unacked_duration = controller.get_base_round_trip() + 2 * ACK_DELAY;
             let outage_start = previous.checked_sub(unacked_duration).unwrap_or(previous);
-            session.sender.mirror.repeat_writes(outage_start);
+            session.sender.repeat_writes(outage_start);
         }
     }
 

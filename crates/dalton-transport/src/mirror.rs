@@ -1,21 +1,24 @@
-//! Copies of the `Control` stream in datagrams, so that one lost packet delays no frame by
+//! Copies of the reliable streams in datagrams, so that one lost packet delays no frame by
 //! a round trip. The receiver uses whichever copy of each byte arrives first.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use dalton_types::Priority;
 
-use crate::congestion::MAX_COPY_COUNT;
+use crate::congestion::{CopySchedule, MAX_COPY_COUNT};
 use crate::rate_limiter::RateLimiter;
 use crate::session::EndReason;
-use crate::wire::Datagram;
+use crate::wire::{Datagram, HEADER_BYTES};
 
 /// From this age on, a copy is sent with other data. It never shares a packet with its original.
 const MIN_COPY_DELAY: Duration = Duration::from_millis(2);
-/// At this age, a copy is sent even without other data. Further copies follow at this interval.
-const MAX_COPY_DELAY: Duration = Duration::from_millis(10);
-const COPY_BYTES_PER_S: f64 = 256e3;
+/// At this age, a copy is sent even without other data.
+pub(crate) const MAX_COPY_DELAY: Duration = Duration::from_millis(10);
+const CONTROL_COPY_BYTES_PER_S: f64 = 256e3;
+/// Covers the fetches of a light load, and adds little to a catch-up.
+const BULK_COPY_BYTES_PER_S: f64 = 32e3;
 /// Covers the longest outage that a session survives.
 const HISTORY_DURATION: Duration = Duration::from_secs(2);
 const MAX_HISTORY_BYTES: usize = 64 << 10;
@@ -24,25 +27,31 @@ const MAX_SEGMENT_COUNT: usize = 16 << 10;
 
 /// The latest bytes of the outgoing stream.
 pub(crate) struct MirrorSender {
+    priority: Priority,
     history: VecDeque<u8>,
     end_offset: u64,
     /// The time and end offset of each write that overlaps `history`.
     writes: VecDeque<(Instant, u64)>,
-    /// How often new bytes are copied.
-    pub copy_count: usize,
+    pub schedule: CopySchedule,
     /// For each copy, the offset from which the bytes still need it.
     copied_offsets: [u64; MAX_COPY_COUNT],
     limiter: RateLimiter,
 }
 
 impl MirrorSender {
-    pub fn new(now: Instant) -> Self {
-        let (history, writes, copied_offsets) = Default::default();
+    pub fn new(now: Instant, priority: Priority) -> Self {
+        let (history, writes, schedule, copied_offsets) = Default::default();
         let limiter = RateLimiter::new(now);
-        Self { history, end_offset: 0, writes, copy_count: 0, copied_offsets, limiter }
+        Self { priority, history, end_offset: 0, writes, schedule, copied_offsets, limiter }
     }
 
     pub fn record_write(&mut self, now: Instant, bytes: &[u8]) {
+        if self.priority == Priority::Bulk && self.schedule.count == 0 {
+            self.end_offset += bytes.len() as u64;
+            (self.history, self.writes) = Default::default();
+            self.copied_offsets.fill(self.end_offset);
+            return;
+        }
         let previous_end_offset = self.end_offset;
         self.history.extend(bytes);
         self.end_offset += bytes.len() as u64;
@@ -56,7 +65,7 @@ impl MirrorSender {
         }
         self.history.drain(..(start_offset - self.get_start_offset()) as usize);
         for (index, offset) in self.copied_offsets.iter_mut().enumerate() {
-            let is_skipped = index >= self.copy_count && *offset == previous_end_offset;
+            let is_skipped = index >= self.schedule.count && *offset == previous_end_offset;
             *offset = if is_skipped { self.end_offset } else { start_offset.max(*offset) };
         }
     }
@@ -66,11 +75,16 @@ impl MirrorSender {
         self.copied_offsets[0] = self.copied_offsets[0].min(self.find_offset_at(start));
     }
 
+    /// Returns whether bytes were written after `start`, up to `end`.
+    pub fn has_write_between(&self, start: Instant, end: Instant) -> bool {
+        self.find_offset_at(start) < self.find_offset_at(end)
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
-        let pending = (1..).zip(self.copied_offsets).filter(|copy| copy.1 < self.end_offset);
-        let find_deadline = |(number, offset)| {
+        let pending = (0..).zip(self.copied_offsets).filter(|copy| copy.1 < self.end_offset);
+        let find_deadline = |(copy_index, offset)| {
             let index = self.writes.partition_point(|write| write.1 <= offset);
-            Some(self.writes.get(index)?.0 + MAX_COPY_DELAY * number)
+            Some(self.writes.get(index)?.0 + MAX_COPY_DELAY + self.schedule.interval * copy_index)
         };
         pending.filter_map(find_deadline).min()
     }
@@ -87,11 +101,15 @@ impl MirrorSender {
             if offset == self.end_offset {
                 continue;
             }
-            let written_by = now.checked_sub(MIN_COPY_DELAY + MAX_COPY_DELAY * index as u32)?;
+            let written_by =
+                now.checked_sub(MIN_COPY_DELAY + self.schedule.interval * index as u32)?;
             let due_offset = self.find_offset_at(written_by).max(offset);
             let byte_count = max_content_bytes.min((due_offset - offset) as usize);
-            let balance =
-                self.limiter.refill_balance(now, COPY_BYTES_PER_S, MAX_HISTORY_BYTES as f64);
+            let bytes_per_s = match self.priority {
+                Priority::Control => CONTROL_COPY_BYTES_PER_S,
+                _ => BULK_COPY_BYTES_PER_S,
+            };
+            let balance = self.limiter.refill_balance(now, bytes_per_s, MAX_HISTORY_BYTES as f64);
             if byte_count == 0 || byte_count > balance.min(window_space_bytes) {
                 self.copied_offsets[index] = due_offset;
                 continue;
@@ -101,7 +119,7 @@ impl MirrorSender {
             let start_index = (offset - self.get_start_offset()) as usize;
             let content =
                 self.history.range(start_index..start_index + byte_count).copied().collect();
-            return Some(Datagram::Mirror { offset, content });
+            return Some(Datagram::Mirror { priority: self.priority, offset, content });
         }
         None
     }
@@ -124,6 +142,13 @@ pub(crate) struct Reassembler {
     segment_bytes: usize,
 }
 
+impl Default for Reassembler {
+    /// Starts after the stream's header.
+    fn default() -> Self {
+        Self::new(HEADER_BYTES as u64)
+    }
+}
+
 impl Reassembler {
     pub fn new(next_offset: u64) -> Self {
         Self { next_offset, segments: BTreeMap::new(), segment_bytes: 0 }
@@ -143,16 +168,23 @@ impl Reassembler {
         Ok(())
     }
 
+    /// Returns the part of `segment` that was not returned before. No gap may precede `offset`.
+    pub fn take_new_bytes(&mut self, offset: u64, mut segment: Bytes) -> Bytes {
+        segment.advance(segment.len().min((self.next_offset - offset) as usize));
+        self.next_offset += segment.len() as u64;
+        segment
+    }
+
     /// Returns the bytes that directly follow those returned before.
     pub fn pop_bytes(&mut self) -> Option<Bytes> {
         loop {
             let entry = self.segments.first_entry()?;
-            let overlap_bytes = self.next_offset.checked_sub(*entry.key())? as usize;
+            let offset = Some(*entry.key()).filter(|&offset| offset <= self.next_offset)?;
             let segment = entry.remove();
             self.segment_bytes -= segment.len();
-            if overlap_bytes < segment.len() {
-                self.next_offset += (segment.len() - overlap_bytes) as u64;
-                return Some(segment.slice(overlap_bytes..));
+            let bytes = self.take_new_bytes(offset, segment);
+            if !bytes.is_empty() {
+                return Some(bytes);
             }
         }
     }
@@ -189,8 +221,8 @@ mod tests {
     #[test]
     fn copies_stay_within_their_rate() {
         let start = Instant::now();
-        let (mut sender, mut copied_bytes) = (MirrorSender::new(start), 0);
-        sender.copy_count = MAX_COPY_COUNT;
+        let (mut sender, mut copied_bytes) = (MirrorSender::new(start, Priority::Control), 0);
+        sender.schedule = CopySchedule { count: MAX_COPY_COUNT, interval: MAX_COPY_DELAY };
         for now in (0..1000).map(|time_ms| start + Duration::from_millis(time_ms)) {
             sender.record_write(now, &[0; 5000]);
             while let Some(Datagram::Mirror { content, .. }) = sender.poll_copy(now, 1000, 1000) {

@@ -6,7 +6,7 @@ use quinn_proto::{Chunk, Connection, ReadError, StreamId};
 
 use crate::mirror::Reassembler;
 use crate::session::EndReason;
-use crate::wire::{FrameDecoder, HEADER_BYTES};
+use crate::wire::FrameDecoder;
 
 /// How far copies may run ahead of the stream. It bounds the gaps that QUIC has to track.
 const MAX_MIRROR_LEAD_BYTES: u64 = 256 << 10;
@@ -18,22 +18,18 @@ struct IncomingStream {
     unread: Bytes,
     decoder: FrameDecoder,
     may_have_frame: bool,
+    segments: Reassembler,
+    /// The bytes after the header that have arrived on the stream itself.
+    stream_bytes: u64,
 }
 
 pub(crate) struct Receiver {
     streams: [IncomingStream; Priority::COUNT],
-    control_segments: Reassembler,
-    /// The bytes of the `Control` stream that have arrived on the stream itself.
-    control_stream_bytes: u64,
 }
 
 impl Receiver {
     pub fn new() -> Self {
-        Self {
-            streams: Default::default(),
-            control_segments: Reassembler::new(HEADER_BYTES as u64),
-            control_stream_bytes: HEADER_BYTES as u64,
-        }
+        Self { streams: Default::default() }
     }
 
     /// Returns `false` if the session has a stream of this priority already.
@@ -47,12 +43,18 @@ impl Receiver {
         self.streams.iter_mut().for_each(|stream| stream.may_have_frame |= stream.id == Some(id));
     }
 
-    pub fn insert_copy(&mut self, offset: u64, content: &[u8]) -> Result<(), EndReason> {
-        if offset > self.control_stream_bytes + MAX_MIRROR_LEAD_BYTES {
+    pub fn insert_copy(
+        &mut self,
+        priority: Priority,
+        offset: u64,
+        content: &[u8],
+    ) -> Result<(), EndReason> {
+        let stream = &mut self.streams[priority as usize];
+        if offset > stream.stream_bytes + MAX_MIRROR_LEAD_BYTES {
             return Ok(());
         }
-        self.streams[Priority::Control as usize].may_have_frame = true;
-        self.control_segments.insert_segment(offset, content)
+        stream.may_have_frame = true;
+        stream.segments.insert_segment(offset, content)
     }
 
     pub fn stop_streams(self, connection: &mut Connection) {
@@ -69,21 +71,23 @@ impl Receiver {
         priority: Priority,
     ) -> Result<Option<Bytes>, EndReason> {
         let stream = &mut self.streams[priority as usize];
-        // A copy can fill a gap in the `Control` stream, so that is read past its gaps.
+        // The `Control` stream is read past its gaps, so that one copy releases all that follows it.
         let is_ordered = priority != Priority::Control;
         while stream.may_have_frame {
             if let Some(frame) = stream.decoder.decode_frame(priority, &mut stream.unread)? {
                 return Ok(Some(frame));
             }
-            if !is_ordered && let Some(bytes) = self.control_segments.pop_bytes() {
+            if let Some(bytes) = stream.segments.pop_bytes() {
                 stream.unread = bytes;
                 continue;
             }
             match stream.id.map(|id| read_chunk(connection, id, is_ordered, usize::MAX)) {
-                Some(ReadResult::Chunk(chunk)) if is_ordered => stream.unread = chunk.bytes,
-                Some(ReadResult::Chunk(chunk)) => {
-                    self.control_stream_bytes += chunk.bytes.len() as u64;
-                    self.control_segments.insert_segment(chunk.offset, &chunk.bytes)?;
+                Some(ReadResult::Chunk(Chunk { offset, bytes })) => {
+                    stream.stream_bytes += bytes.len() as u64;
+                    match is_ordered {
+                        true => stream.unread = stream.segments.take_new_bytes(offset, bytes),
+                        false => stream.segments.insert_segment(offset, &bytes)?,
+                    }
                 }
                 // A peer that closes a stream also announces a new generation.
                 _ => stream.may_have_frame = false,

@@ -1,13 +1,14 @@
 //! A session's send queues, and the order in which their frames enter QUIC.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use dalton_types::Priority::{self, Bulk, Control, UrgentDatagram};
 use quinn_proto::{Connection, Dir, StreamId};
 
-use crate::congestion::CongestionController;
+use crate::congestion::{CongestionController, CopySchedule, MIN_LOSS_BURST_DURATION};
 use crate::link::ACK_SPACE_BYTES;
 use crate::mirror::MirrorSender;
 use crate::session::EndReason;
@@ -18,6 +19,8 @@ use crate::wire::{
 
 /// The loss rate of a new session is unknown, and a recovery has no time for retransmissions.
 const INITIAL_MIRROR_PERIOD: Duration = Duration::from_secs(2);
+/// While a burst of loss outlasts a round trip, the unacknowledged writes are copied at this interval.
+const REPETITION_INTERVAL: Duration = Duration::from_millis(50);
 /// An unreliable frame that has waited this long is dropped.
 const MAX_DATAGRAM_AGE: Duration = Duration::from_millis(500);
 /// A frame that waits longer shows that the pacing rate is too low, not only a burst.
@@ -83,22 +86,27 @@ pub(crate) struct Sender {
     generation: Generation,
     queues: [SendQueue; Priority::COUNT],
     immediate_frames: VecDeque<Bytes>,
+    immediate_copy_count: usize,
     /// What `Bulk` may send ahead of `Datagram` frames.
     bulk_credit_bytes: usize,
     started_at: Instant,
-    pub mirror: MirrorSender,
+    /// For `Control` and `Bulk`, by priority.
+    mirrors: [MirrorSender; 2],
+    /// When the unacknowledged writes may be copied again during a burst of loss.
+    next_repetition_at: Instant,
 }
 
 impl Sender {
     pub fn new(now: Instant, generation: Generation) -> Self {
-        let (queues, mirror) = (Default::default(), MirrorSender::new(now));
         Self {
             generation,
-            queues,
+            queues: Default::default(),
             immediate_frames: VecDeque::new(),
+            immediate_copy_count: 0,
             bulk_credit_bytes: 0,
             started_at: now,
-            mirror,
+            mirrors: [Control, Bulk].map(|priority| MirrorSender::new(now, priority)),
+            next_repetition_at: now,
         }
     }
 
@@ -110,7 +118,7 @@ impl Sender {
     ) -> Result<(), EndReason> {
         if is_immediate(priority, payload.len()) {
             let is_repeated = self.immediate_frames.back() == Some(&payload);
-            let copy_count = if is_repeated { 0 } else { self.mirror.copy_count / 2 };
+            let copy_count = if is_repeated { 0 } else { self.immediate_copy_count };
             self.immediate_frames.extend(std::iter::repeat_n(payload, 1 + copy_count));
             self.immediate_frames.truncate(MAX_IMMEDIATE_FRAME_COUNT);
             return Ok(());
@@ -182,12 +190,12 @@ impl Sender {
         budget_bytes: usize,
         is_retransmitting: bool,
     ) -> usize {
-        let is_copy_due = self.mirror.get_deadline().is_some_and(|deadline| deadline <= now);
+        let is_copy_due = self.get_copy_deadline().is_some_and(|deadline| deadline <= now);
         if !is_copy_due && !self.has_ready_queue() {
             return 0;
         }
         let is_new = now < self.started_at + INITIAL_MIRROR_PERIOD;
-        self.mirror.copy_count = controller.get_copy_count(now, is_new);
+        self.update_copies(now, controller, is_new);
         for priority in [UrgentDatagram, Priority::Datagram] {
             self.queues[priority as usize].drop_stale_datagrams(now, priority);
         }
@@ -234,14 +242,48 @@ impl Sender {
         }
         if written_bytes > 0 || is_copy_due {
             let content_bytes = packet_bytes.saturating_sub(MIRROR_HEADER_BYTES);
-            let space = controller.get_window_space(Priority::Datagram);
-            while let Some(copy) =
-                self.mirror.poll_copy(now, content_bytes, space.saturating_sub(written_bytes))
-            {
-                written_bytes += send_datagram(connection, &copy, self.generation);
+            let space = controller.get_copy_space();
+            for mirror in &mut self.mirrors {
+                while let Some(copy) =
+                    mirror.poll_copy(now, content_bytes, space.saturating_sub(written_bytes))
+                {
+                    written_bytes += send_datagram(connection, &copy, self.generation);
+                }
             }
         }
         written_bytes
+    }
+
+    pub fn get_copy_deadline(&self) -> Option<Instant> {
+        self.mirrors.iter().filter_map(MirrorSender::get_deadline).min()
+    }
+
+    /// Copies again what was written after `start`, which an outage has probably dropped.
+    pub fn repeat_writes(&mut self, start: Instant) {
+        self.mirrors.iter_mut().for_each(|mirror| mirror.repeat_writes(start));
+    }
+
+    /// Returns whether `Control` bytes were written well within `period`, in which all packets were lost.
+    pub fn has_lost_write(&self, period: Range<Instant>) -> bool {
+        let end = period.end - MIN_LOSS_BURST_DURATION;
+        self.mirrors[Control as usize].has_write_between(period.start, end)
+    }
+
+    fn update_copies(&mut self, now: Instant, controller: &mut CongestionController, is_new: bool) {
+        let count = controller.get_copy_count(now, is_new);
+        let schedule = controller.get_copy_schedule(now, count);
+        self.immediate_copy_count = count / 2;
+        controller.has_several_copies = schedule.count > 1;
+        self.mirrors[Control as usize].schedule = schedule;
+        // Light, independent loss rarely hits the few packets of a fetch.
+        self.mirrors[Bulk as usize].schedule =
+            if schedule.count > 1 { schedule } else { CopySchedule::default() };
+        if now >= self.next_repetition_at
+            && let Some(start) = controller.find_loss_burst_start(now)
+        {
+            self.next_repetition_at = now + REPETITION_INTERVAL;
+            self.repeat_writes(start);
+        }
     }
 
     fn write_queue(
@@ -276,8 +318,8 @@ impl Sender {
                     queue.is_blocked = true;
                     break;
                 };
-                if priority == Control {
-                    self.mirror.record_write(now, &part[..written.bytes]);
+                if let Some(mirror) = self.mirrors.get_mut(priority as usize) {
+                    mirror.record_write(now, &part[..written.bytes]);
                 }
                 part.advance(written.bytes);
                 queue.unwritten.pop_front_if(|part| part.is_empty());

@@ -132,8 +132,8 @@ impl SessionSequence {
                 let sender = self.peer;
                 self.events.push_back(TransportEvent::Frame { sender, priority, payload });
             }
-            Datagram::Mirror { offset, content } if is_reading[Priority::Control as usize] => {
-                if let Err(reason) = session.receiver.insert_copy(offset, &content) {
+            Datagram::Mirror { priority, offset, content } if is_reading[priority as usize] => {
+                if let Err(reason) = session.receiver.insert_copy(priority, offset, &content) {
                     self.end_session(reason);
                 }
             }

@@ -32,7 +32,11 @@ pub fn decode_stream(stream: &[u8], read_bytes: usize) -> Vec<Bytes> {
 /// Returns one datagram of each kind.
 pub fn list_sample_datagrams() -> Vec<Vec<u8>> {
     let content = Bytes::from_static(b"content");
-    let copies = [5, 0, 9].map(|offset| Datagram::Mirror { offset, content: content.clone() });
+    let copies = [5, 0, 9].map(|offset| Datagram::Mirror {
+        priority: Priority::Control,
+        offset,
+        content: content.clone(),
+    });
     let datagrams =
         [Datagram::Ping { padding_bytes: 0 }, Datagram::Frame(Priority::Datagram, content)];
     let encode_datagram = |datagram: Datagram| datagram.encode(Generation::default()).into();
@@ -45,7 +49,7 @@ pub fn check_datagrams(datagrams: Vec<Vec<u8>>) {
     for encoded in datagrams.into_iter().map(Bytes::from) {
         let Some((datagram, generation)) = Datagram::decode(encoded.clone()) else { continue };
         assert_eq!(datagram.encode(generation), encoded);
-        if let Datagram::Mirror { offset, content } = datagram {
+        if let Datagram::Mirror { offset, content, .. } = datagram {
             if reassembler.insert_segment(offset, &content).is_err() {
                 return;
             }

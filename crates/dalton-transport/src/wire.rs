@@ -95,8 +95,8 @@ pub(crate) enum Datagram {
     Ping { padding_bytes: usize },
     /// The priority is an unreliable one.
     Frame(Priority, Bytes),
-    /// A copy of the `Control` stream's bytes from `offset` on.
-    Mirror { offset: u64, content: Bytes },
+    /// A copy of the reliable priority's stream from `offset` on.
+    Mirror { priority: Priority, offset: u64, content: Bytes },
 }
 
 impl Datagram {
@@ -104,7 +104,9 @@ impl Datagram {
         let (code, offset, content): (_, &[u8], &[u8]) = match self {
             Self::Ping { padding_bytes } => (0, &[], &vec![0; *padding_bytes]),
             Self::Frame(priority, payload) => (*priority as u8, &[], payload),
-            Self::Mirror { offset, content } => (1, &offset.to_le_bytes(), content),
+            Self::Mirror { priority, offset, content } => {
+                (if *priority == Priority::Control { 1 } else { 4 }, &offset.to_le_bytes(), content)
+            }
         };
         [&encode_header(code, generation), offset, content].concat().into()
     }
@@ -113,7 +115,10 @@ impl Datagram {
         let (code, generation) = (bytes.try_get_u8().ok()?, bytes.try_get_u16_le().ok()?);
         let datagram = match code {
             0 if bytes.iter().all(|&byte| byte == 0) => Self::Ping { padding_bytes: bytes.len() },
-            1 => Self::Mirror { offset: bytes.try_get_u64_le().ok()?, content: bytes },
+            1 | 4 => {
+                let priority = if code == 1 { Priority::Control } else { Priority::Bulk };
+                Self::Mirror { priority, offset: bytes.try_get_u64_le().ok()?, content: bytes }
+            }
             2 => Self::Frame(Priority::Datagram, bytes),
             3 => Self::Frame(Priority::UrgentDatagram, bytes),
             _ => return None,

@@ -13,6 +13,7 @@ mod observer;
 mod round_trip;
 mod window;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,7 @@ use self::round_trip::RoundTripFilter;
 use self::window::{EMPTY_QUEUE_DELAY, MAX_WINDOW_BYTES, PathSample, Window, WindowSettings};
 use crate::black_hole::BlackHoleDetector;
 use crate::config::MIN_PACKET_BYTES;
+use crate::mirror::MAX_COPY_DELAY;
 
 /// `Bulk` keeps a shorter queue and returns more slowly, so that it yields to the other priorities on
 /// all links that share its bottleneck.
@@ -54,6 +56,9 @@ const MIN_OVERFLOWING_BYTES_PER_S: f64 = 8e3;
 const MIN_RATE_DELAY: Duration = Duration::from_secs(1);
 /// What `Control` may send beyond the window of `Datagram`.
 const MAX_CONTROL_ALLOWANCE_BYTES: f64 = 16e3;
+/// What copies may send beyond that window while bytes need several. Heavy loss takes the window to
+/// its minimum, which the originals and the lost packets fill.
+const COPY_ALLOWANCE_BYTES_PER_S: f64 = 200e3;
 
 /// A peak of bids ends before acknowledgements could enlarge the window. So after a backlog of this
 /// size, which is 20 ms at the default rate, `UrgentDatagram` gets a multiple of the default window.
@@ -78,11 +83,20 @@ const SATURATION_MEMORY: Duration = Duration::from_secs(3);
 /// sustain the loss at a policer only if that passes less than this multiple of the originals.
 const MAX_EXPECTED_ARRIVAL_COUNT: f64 = 3.2;
 pub(crate) const MAX_COPY_COUNT: usize = 5;
+/// A shorter burst of loss spares a write or its first copy.
+pub(crate) const MIN_LOSS_BURST_DURATION: Duration = Duration::from_millis(30);
 
 /// QUIC keeps a record of each packet until a later one is acknowledged. These two limits bound
 /// that memory, also against a peer that withholds acknowledgements on purpose.
 const MAX_UNACKED_DURATION: Duration = Duration::from_secs(600);
 const MAX_IN_FLIGHT_BYTES: u64 = 64 << 20;
+
+/// How often new bytes of a stream are copied.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CopySchedule {
+    pub count: usize,
+    pub interval: Duration,
+}
 
 pub(crate) struct CongestionController {
     bulk_window: Window,
@@ -107,6 +121,11 @@ pub(crate) struct CongestionController {
     last_peak_at: Option<Instant>,
     /// Packets sent earlier say nothing about the present path.
     last_outage_at: Option<Instant>,
+    /// When a write was last lost together with its first copy, outside an outage.
+    last_loss_burst_at: Option<Instant>,
+    /// The latest long period between the send times of two acknowledged packets.
+    pub ack_gap: Option<Range<Instant>>,
+    pub has_several_copies: bool,
     has_new_ack: bool,
     /// When the latest acknowledged packet was sent.
     acked_until: Instant,
@@ -135,6 +154,9 @@ impl CongestionController {
             last_lossy_at: None,
             last_peak_at: None,
             last_outage_at: None,
+            last_loss_burst_at: None,
+            ack_gap: None,
+            has_several_copies: false,
             has_new_ack: false,
             acked_until: now,
         };
@@ -176,6 +198,33 @@ impl CongestionController {
         }
     }
 
+    /// Adapts the result of [`Self::get_copy_count`] to bursts of loss, which only later copies outlast.
+    pub fn get_copy_schedule(&self, now: Instant, count: usize) -> CopySchedule {
+        if !self.has_loss_bursts(now) {
+            return CopySchedule { count, interval: MAX_COPY_DELAY };
+        }
+        let count = if count == 1 { MAX_COPY_COUNT } else { count };
+        CopySchedule { count, interval: MAX_COPY_DELAY.max(self.round_trip.base / count as u32) }
+    }
+
+    pub fn record_loss_burst(&mut self, now: Instant) {
+        self.last_loss_burst_at = Some(now);
+    }
+
+    /// Returns when the last acknowledged packet was sent, if the path has bursts of loss and later
+    /// acknowledgements are overdue.
+    pub fn find_loss_burst_start(&self, now: Instant) -> Option<Instant> {
+        let timeout = self.round_trip.smoothed + MAX_ACK_DELAY + MIN_LOSS_BURST_DURATION;
+        Some(self.acked_until).filter(|&start| self.has_loss_bursts(now) && now > start + timeout)
+    }
+
+    /// A queue that overflows explains the loss, and copies would add to it.
+    fn has_loss_bursts(&self, now: Instant) -> bool {
+        is_within(self.last_loss_burst_at, now, LOSS_MEMORY)
+            && is_within(self.last_loss_at, now, LOSS_MEMORY)
+            && !is_within(self.last_overflow_at, now, LOSS_MEMORY)
+    }
+
     /// It stays set long after the loss, because pacing may be what has ended that. A long queue
     /// that overflows absorbs bursts, and explains the loss.
     pub fn is_lossy(&self, now: Instant) -> bool {
@@ -184,14 +233,33 @@ impl CongestionController {
     }
 
     pub fn get_window_space(&self, priority: Priority) -> usize {
+        let copy_bytes =
+            if priority == Priority::Control { self.get_copy_allowance() } else { 0.0 };
+        self.subtract_used_bytes(self.get_window_bytes(priority) + copy_bytes)
+    }
+
+    /// Returns the window space for copies, which never fill the window of `Control`.
+    pub fn get_copy_space(&self) -> usize {
+        self.subtract_used_bytes(
+            self.get_window_bytes(Priority::Datagram) + self.get_copy_allowance(),
+        )
+    }
+
+    fn subtract_used_bytes(&self, window_bytes: f64) -> usize {
         let used_bytes = self.in_flight_bytes.saturating_sub(self.abandoned_bytes);
-        (self.get_window_bytes(priority) as u64).saturating_sub(used_bytes) as usize
+        (window_bytes as u64).saturating_sub(used_bytes) as usize
+    }
+
+    fn get_copy_allowance(&self) -> f64 {
+        let round_trip = self.round_trip.base + MAX_ACK_DELAY;
+        f64::from(self.has_several_copies) * COPY_ALLOWANCE_BYTES_PER_S * round_trip.as_secs_f64()
     }
 
     /// Returns the bytes per second that spread the window over most of a round trip.
     pub fn get_pacing_rate(&self, priority: Priority) -> f64 {
         let gain = if self.is_saturated(self.acked_until) { 1.1 } else { 1.25 };
-        gain * self.get_window_bytes(priority) / self.get_pacing_period_s()
+        let copy_bytes_per_s = f64::from(self.has_several_copies) * COPY_ALLOWANCE_BYTES_PER_S;
+        gain * (self.get_window_bytes(priority) / self.get_pacing_period_s() + copy_bytes_per_s)
     }
 
     pub fn record_backlog(&mut self, now: Instant, priority: Priority) {

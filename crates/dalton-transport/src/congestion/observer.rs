@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
-use super::CongestionController;
+use super::{CongestionController, MIN_LOSS_BURST_DURATION};
 
 pub(crate) struct ObserverFactory;
 
@@ -31,6 +31,9 @@ impl Controller for Observer {
     fn on_ack(&mut self, now: Instant, sent_at: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let controller = &mut *self.0.lock();
         controller.has_new_ack = true;
+        if sent_at > controller.acked_until + MIN_LOSS_BURST_DURATION {
+            controller.ack_gap = Some(controller.acked_until..sent_at);
+        }
         controller.acked_until = controller.acked_until.max(sent_at);
         // A packet from before an outage may have taken another path.
         if controller.last_outage_at.is_none_or(|end| sent_at >= end) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dalton_emulation::LinkConditions;
-use dalton_types::Priority::{Bulk, Control, Datagram, UrgentDatagram};
+use dalton_types::Priority::{self, Bulk, Control, Datagram, UrgentDatagram};
 
 use crate::mesh::*;
 
@@ -81,6 +81,36 @@ fn copies_of_a_light_control_load_fit_a_slow_link_under_heavy_loss() {
     let bytes_per_s = (mesh.nodes[0].sent_bytes - initial_bytes) / 20;
     println!("4000 bytes/s of Control frames take {bytes_per_s} bytes/s");
     assert!(mesh.deliveries.len() > 350 && bytes_per_s < 30_000);
+}
+
+/// Sends 200 bytes of `priority` every 50 ms over a round trip of 200 ms, and returns their latencies
+/// once the link has measured its loss.
+fn measure_lossy_latencies_ms(priority: Priority, loss_percent: f64, burst_ms: f64) -> Vec<u64> {
+    let mut mesh = Mesh::connect(2, 100);
+    mesh.update_link(0, 1, |link| {
+        (link.loss_percent, link.loss_burst_ms) = (loss_percent, burst_ms)
+    });
+    let start = mesh.now + from_ms(10_000);
+    mesh.run_steps(120_000, |mesh, time_ms| {
+        if time_ms.is_multiple_of(50) {
+            mesh.send_frame(0, 1, priority, 200);
+        }
+    });
+    mesh.list_latencies_ms(priority, start)
+}
+
+#[test]
+fn later_copies_outlast_a_burst_of_loss() {
+    let latency_ms = get_percentile(&measure_lossy_latencies_ms(Control, 5.0, 100.0), 98.0);
+    assert!(latency_ms < 300, "{latency_ms} ms at p98 includes a retransmission");
+}
+
+#[test]
+fn copies_carry_light_streams_through_loss_of_half_the_packets() {
+    for priority in [Control, Bulk] {
+        let latency_ms = get_percentile(&measure_lossy_latencies_ms(priority, 50.0, 0.0), 50.0);
+        assert!(latency_ms < 300, "{priority:?}: {latency_ms} ms at p50 includes a retransmission");
+    }
 }
 
 #[test]
