@@ -74,6 +74,8 @@ It does equal a network whose switch at the eastern end works in both directions
 
 ## Bursts of loss in a bare quorum
 
+This exemption was in release 0.5.0, and [rounds](#rounds-of-simultaneous-probes) have replaced it.
+
 Only the probe's own delivery rules out two-way partitions. So an echo now also reports which of the last 32 probes arrived, and an eighth of the quorum may report a probe that way.
 That halves the directions that must work together. Clusters of up to 10 equal validators keep the old rule. The cost: one-way partitions that mute an eighth of the quorum at a time no longer stop commits.
 
@@ -89,4 +91,27 @@ That halves the directions that must work together. Clusters of up to 10 equal v
 **Two bytes mattered.** The first version made a probe 12 bytes instead of 10, and `overload-links-fivefold` then left a validator unconfirmed in 4 of 6 seeds instead of none. That was not traced. The sizes are now unchanged.
 
 **The independent check advised against it**, because it narrows `quorum_required`. It stays for now. Without it, bursts of 5% loss stop a bare quorum, which breaks `recovery`, and such loss is far likelier than
-one-way partitions that rotate within a round trip. Agreement does not depend on either rule. A rule that keeps both promises is still to be found.
+one-way partitions that rotate within a round trip. Agreement does not depend on either rule.
+
+## Rounds of simultaneous probes
+
+An echo shows the reverse direction one delay after the forward one, and that is the gap through which overlapping partitions passed. So the reverse direction is now shown by the peer's own probe for the same instant.
+That is the rule that failed above. Its probes had waited in a send queue, as we guessed then, and tiny frames no longer do.
+
+Simultaneous probes also give a safe way around single lost packets. A peer whose probe was lost counts if more than `f` stake, whose own probes arrived, reports it. Under a one-way partition those witnesses are on this validator's side,
+so they have not heard the other side either. The own probe must still reach a whole quorum, which keeps the exact argument against two-way partitions. The exemption for an eighth of the quorum is gone.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Forbidden commits in `overlapping-one-way-partitions.toml` | Up to 24 | None, in three seeds |
+| The same in the three alternating and rotating scenarios | None | None |
+| The same in `alternating-pauses.toml` | Up to 24 | 10 |
+
+**What remains** is what the proof covers. A round's probes leave within the clocks' error and the timers' lateness of each other, which is its `e`. Pauses are a case of the same proof: take execution A, and pause each validator
+whenever it has nothing to do. No event is delayed, so the block commits, although no quorum runs at one instant. Four validators on one processor core are such an execution.
+A protocol could refuse long pauses by ignoring late probes. That would [halt a connected quorum with a late timer](bug-late-timers-halt-quorum.md), which is the worse bug, so `alternating-pauses.toml` stays an expected failure.
+
+**Cost.** No packet more without a fault. While commit votes wait, each link carries a report of about 180 bytes per round, and a vote waits up to 50 ms for the next round. The bound on an overlap is now the spread of a round instead of the one-way delay,
+which is weaker only on a LAN. Without [later copies](bug-no-commits-under-severe-loss.md#the-fix), the rule alone made `bare-quorum-loss-bursts.toml` miss the 2 s in 9 of 10 seeds instead of 4.
+
+**Tests.** That scenario without its mark, `one_way_partitions_that_rotate_confirm_no_round` and `a_commit_vote_needs_both_directions_in_one_round_and_rounds_are_repeated`.

@@ -18,7 +18,7 @@ pub use dalton_closes::{CloseMessage, block_rule, cutoff};
 pub use dalton_types::Priority;
 pub use dalton_types::replica::{Hello, Identity, NewViewContent, Status, Suspicion, schedule};
 
-pub use self::contact_probes::{ContactEcho, ContactProbe};
+pub use self::contact_probes::{ContactProbe, ProbeId, RoundReport};
 pub use self::message::Message;
 pub use self::replica::{Handover, Replica};
 

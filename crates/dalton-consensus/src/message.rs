@@ -15,7 +15,7 @@ use dalton_types::{
     SignedBatchId, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, View, Vote,
 };
 
-use crate::{ContactEcho, ContactProbe};
+use crate::{ContactProbe, ProbeId, RoundReport};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -71,12 +71,14 @@ pub enum Message {
     FetchedSlots(Vec<(ValidatorIndex, Timestamp)>),
     Stream(StreamMessage),
     Close(CloseMessage),
-    /// To everyone, at each close. The sender's commit vote awaits a quorum of echoes.
+    /// To everyone, at each close. The sender's commit vote awaits a confirmed round.
     ContactProbe(ContactProbe),
     /// The immediate answer to a probe.
-    ContactEcho(ContactEcho),
+    ContactEcho(ProbeId),
     /// About the start or the clean stop of the sender's or the recipient's process.
     Process(Box<ProcessMessage>),
+    /// To a peer whose commit vote waits, at each round of contact probes.
+    RoundReports(Vec<RoundReport>),
 }
 
 impl Message {
@@ -84,9 +86,10 @@ impl Message {
         match self {
             Self::Batch { batch, .. } => get_batch_priority(&batch.id),
             Self::FetchedBatch(_) | Self::Block(_) => Priority::Bulk,
-            Self::Keepalive | Self::ContactProbe(_) | Self::ContactEcho(_) => {
-                Priority::UrgentDatagram
-            }
+            Self::Keepalive
+            | Self::ContactProbe(_)
+            | Self::ContactEcho(_)
+            | Self::RoundReports(_) => Priority::UrgentDatagram,
             Self::Stream(message) => message.get_priority(),
             _ => Priority::Control,
         }

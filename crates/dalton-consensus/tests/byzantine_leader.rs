@@ -359,13 +359,12 @@ fn a_start_with_a_wrong_clock_reserves_no_distant_slot() {
 }
 
 #[test]
-fn a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_repeated() {
+fn a_commit_vote_needs_both_directions_in_one_round_and_rounds_are_repeated() {
     let mut fixture = Fixture::start_replica(4, GENESIS_TIME_MS, VotingState::default());
     let set_time = |fixture: &mut Fixture, elapsed_ms| {
         let corrected = CorrectedTime::from_timestamp(GENESIS_TIME_MS.add_ms(elapsed_ms));
         let monotonic = MonotonicTime(elapsed_ms * 1_000_000);
         fixture.replica.set_time(CorrectedReading { monotonic, corrected }, true);
-        monotonic
     };
     set_time(&mut fixture, 200);
     let peers = [1, 2].map(ValidatorIndex);
@@ -376,25 +375,26 @@ fn a_commit_vote_needs_echoes_of_a_probe_since_the_close_and_lost_probes_are_rep
     let (view, leader) = fixture.iter_views().next().unwrap();
     fixture.start_view(view, None);
     let target = fixture.propose_first_block(view, leader);
-    let create_echo = |sent_at: MonotonicTime| {
-        Message::ContactEcho(dalton_consensus::ContactEcho {
-            nonce: sent_at.0 as u32,
-            received_bits: 1,
-        })
-    };
     for peer in peers {
-        for message in [create_echo(NOW), fixture.sign_prepare(peer, target)] {
+        let prepare = fixture.sign_prepare(peer, target);
+        assert_eq!(find_vote(fixture.deliver_message(peer, prepare)), None);
+    }
+    let start_round = |fixture: &mut Fixture, elapsed_ms| {
+        set_time(fixture, elapsed_ms);
+        let probe = fixture.perform_actions().into_iter().find_map(|message| match message {
+            Message::ContactProbe(probe) => Some(probe),
+            _ => None,
+        });
+        probe.expect("a waiting vote starts a round")
+    };
+    // In the first round, only this validator's probe passes. In the second, only the peers' do.
+    let probes = [251, 301].map(|elapsed_ms| start_round(&mut fixture, elapsed_ms));
+    for peer in peers {
+        for message in [Message::ContactEcho(probes[0].id), Message::ContactProbe(probes[1])] {
             assert_eq!(find_vote(fixture.deliver_message(peer, message)), None);
         }
     }
-
-    let sent_at = set_time(&mut fixture, 250);
-    let sent = fixture.deliver_message(leader, Message::Keepalive);
-    assert!(
-        sent.iter()
-            .any(|it| matches!(it, Message::ContactProbe(it) if it.nonce == sent_at.0 as u32))
-    );
-    let deliver_echo = |peer| fixture.deliver_message(peer, create_echo(sent_at));
+    let deliver_echo = |peer| fixture.deliver_message(peer, Message::ContactEcho(probes[1].id));
     assert_eq!(peers.map(deliver_echo).map(find_vote), [None, Some(target)]);
 }
 

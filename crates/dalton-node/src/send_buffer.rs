@@ -60,11 +60,8 @@ mod tests {
 
     #[test]
     fn copies_share_a_frame_and_each_peer_gets_all_of_its_messages_in_order() {
-        let create_probe = |sequence| {
-            PeerMessage::from(Message::ContactProbe(dalton_consensus::ContactProbe {
-                nonce: 0,
-                sequence,
-            }))
+        let create_probe = |round| {
+            PeerMessage::from(Message::ContactEcho(dalton_consensus::ProbeId { round, nonce: 0 }))
         };
         let mut buffer = SendBuffer::default();
         for (peer, sequence) in [(1, 10), (2, 10), (2, 10), (3, 20), (3, 10)] {

@@ -43,7 +43,7 @@ impl<A: Application> Replica<A> {
         let vote = self.cast_time_vote(reading);
         self.skips.update_own_list(&mut self.env, &self.chain, &self.time_voter);
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
-        self.broadcast_contact_probe();
+        self.start_contact_round(self.time_voter.get_handled_close());
         self.close_deadline = None;
         self.update_close_deadline();
         vote

@@ -76,7 +76,7 @@ pub struct Replica<A: Application> {
     commit_vote_bound: Option<VoteTarget>,
     /// Whether a commit vote waits for messages from a quorum.
     is_commit_vote_deferred: bool,
-    /// The targets of the commit votes that wait for echoes from a quorum.
+    /// The targets of the commit votes that wait for a confirmed round of contact probes.
     unconfirmed_commits: BTreeSet<VoteTarget>,
     contact_probes: ContactProbes,
 }
@@ -122,7 +122,7 @@ impl<A: Application> Replica<A> {
             commit_vote_bound: None,
             is_commit_vote_deferred: false,
             unconfirmed_commits: BTreeSet::new(),
-            contact_probes: ContactProbes::default(),
+            contact_probes: ContactProbes::new(env.identity.index),
             env,
         };
         let Self { env, chain, batches, views, .. } = &mut replica;
@@ -182,6 +182,7 @@ impl<A: Application> Replica<A> {
                 | Message::Keepalive
                 | Message::ContactProbe(_)
                 | Message::ContactEcho(_)
+                | Message::RoundReports(_)
                 | Message::Attestation(_)
         ) {
             self.accept_arrivals();
@@ -193,11 +194,9 @@ impl<A: Application> Replica<A> {
             Message::Process(message) => {
                 self.processes.handle_message(&mut self.env, sender, *message)
             }
-            Message::ContactProbe(probe) => {
-                let echo = self.contact_probes.create_echo(sender, probe);
-                self.env.outbox.send_message(sender, Message::ContactEcho(echo))
-            }
-            Message::ContactEcho(echo) => self.handle_contact_echo(sender, echo),
+            Message::ContactProbe(probe) => self.handle_contact_probe(sender, probe),
+            Message::ContactEcho(id) => self.handle_contact_echo(sender, id),
+            Message::RoundReports(reports) => self.handle_round_reports(sender, &reports),
             // The sender may be in a later epoch, in which case it resends what matters.
             Message::Batch { .. } if stake.is_none() => {}
             Message::TimeVotes(_) | Message::Vote(_) | Message::Attestation(_)
@@ -300,6 +299,7 @@ impl<A: Application> Replica<A> {
                     Timer::Propose => self.propose_block(),
                     Timer::Execute => self.execute_next_block(),
                     Timer::Prepare => self.prepare_blocks(),
+                    Timer::ContactRound => self.start_retry_round(),
                 }
             }
         }
@@ -378,7 +378,6 @@ impl<A: Application> Replica<A> {
         self.views.update_placement(&self.env, &self.chain);
         self.handle_peer_change();
         self.send_keepalive();
-        self.repeat_contact_probes();
         self.review_closes();
         self.update_clean_stops();
         self.update_close_deadline();
@@ -396,7 +395,6 @@ impl<A: Application> Replica<A> {
         self.reserve_slots();
         self.batches.schedule_flush(&mut self.env, &self.chain);
         self.views.send_new_view(&mut self.env, &self.chain);
-        self.broadcast_contact_probe();
         self.prepare_blocks();
         self.vote_to_commit_highest();
     }

@@ -12,7 +12,6 @@ impl<A: Application> Replica<A> {
     /// Resends everything current, because messages sent to `peer` before now may be lost.
     pub fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
         self.batches.handle_peer_connected(peer);
-        self.contact_probes.reset_peer(peer);
         self.env.peers.record_connection(peer, self.env.now.monotonic);
         self.processes.handle_peer_connected(&mut self.env, peer);
         self.next_leader.take_if(|leader| *leader == peer);

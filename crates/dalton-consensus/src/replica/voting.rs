@@ -80,9 +80,9 @@ impl<A: Application> Replica<A> {
                 self.is_commit_vote_deferred = true;
                 return;
             }
-            if !self.has_echo_quorum(target) {
+            if !self.has_quorum_contact(target) {
                 self.unconfirmed_commits.insert(target);
-                return;
+                return self.schedule_retry_round();
             }
             self.commit_vote_bound = self.commit_vote_bound.max(Some(target));
             self.cast_vote(Phase::Commit, target, &[]);

@@ -23,10 +23,12 @@ pub enum Timer {
     Execute,
     /// The clock reaches the time of a block that waits for a prepare vote.
     Prepare,
+    /// A round of contact probes between closes, for commit votes that wait.
+    ContactRound,
 }
 
 impl Timer {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Tick,
         Self::Silence,
         Self::FlushBids,
@@ -38,6 +40,7 @@ impl Timer {
         Self::Propose,
         Self::Execute,
         Self::Prepare,
+        Self::ContactRound,
     ];
 }
 
