@@ -42,3 +42,21 @@ breaks no guarantee, because the close is `missed` and the auction's outage rule
 
 The second scenario has another cause than the tester's case. Its survivors learn of the crash from ICMP errors and stop voting before the next close, so no vote lists the bid.
 [Voting on without a quorum](bug-abstention-after-crash.md) has failed too.
+
+## Votes at a final cutoff
+
+That attempt failed because a close that is not `missed` extends no auction. It cannot fail that way where no auction with that cutoff would be extended or voided. There, a validator without a quorum now casts a cutoff vote
+if it lists a bid (`dalton-consensus/src/replica/outage_votes.rs`). The owners already repeat their bids in the bid slots during an outage.
+
+It casts no time vote, because each would count as a missed close and widen its windows. It names no slot, or a partition in which everyone refused bids could end `complete`.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `bid-after-half-crashes.toml`, eight seeds | `missed`, one accepted bid late | `degraded`, none late |
+| `bid-after-quorum-loss.toml` and two like it | `missed`, with the bids in a pinned close | `partial` or `degraded`, with the bids in the cutoff's block |
+
+The last three expected a `missed` close, and now expect that every validator is unconfirmed. `bid-after-quorum-loss-shared-cutoff.toml` keeps the pinned close and the old bounds.
+
+**Cost.** The running validators date the cutoff's block, so it is [before the median reading](bug-minority-dates-blocks.md) if the others are a majority: by 325 ms in the first scenario. An accepted bid matters more.
+
+**What remains.** The bid is still late if an auction that can be extended shares the cutoff, or under the rule `void`, which asks for that. `bid-after-half-crashes-shared-cutoff.toml` is expected to fail.

@@ -73,8 +73,7 @@ impl TimeVoter {
         let reviewed_ms = std::mem::replace(&mut self.reviewed_time_ms, now_ms);
         let cutoff_ms = self.iter_closes().next().and_then(|first_close_ms| {
             let after_ms = reviewed_ms.max(first_close_ms.add_ms(CUTOFF_GUARD_MS));
-            let votes = self.skipped.values().chain(&self.retained);
-            find_bid_cutoff(after_ms.add_ms(1)..=now_ms, &mut votes.flat_map(|vote| &vote.batches))
+            find_bid_cutoff(after_ms.add_ms(1)..=now_ms, &mut self.iter_listed_batches())
         });
         if let Some(cutoff_ms) = cutoff_ms {
             self.pinned_until_ms = cutoff_ms.subtract_ms(CUTOFF_GUARD_MS);
@@ -84,6 +83,11 @@ impl TimeVoter {
     /// Yields the closes of the retained votes, in ascending order.
     pub fn iter_closes(&self) -> impl Iterator<Item = Timestamp> {
         self.retained.iter().map(|vote| vote.reading.close_ms)
+    }
+
+    /// Yields the batches that the retained and the skipped votes list.
+    pub fn iter_listed_batches(&self) -> impl Iterator<Item = &BatchId> {
+        self.skipped.values().chain(&self.retained).flat_map(|vote| &vote.batches)
     }
 
     pub fn find_retained_vote(&self, close_ms: Timestamp) -> Option<&TimeVote> {

@@ -269,6 +269,10 @@ impl Application for Ledger {
         })
     }
 
+    fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool {
+        self.state.head.market.is_cutoff_final(cutoff_ms)
+    }
+
     fn list_open_auctions(&self) -> Vec<AuctionId> {
         let Head { auctions, market, time_ms, .. } = &self.state.head;
         let sealed = market.iter_auctions().map(|auction| &auction.summary);

@@ -115,6 +115,10 @@ pub trait Application {
     /// Returns whether a missed close would extend the auction, by the committed state.
     fn is_auction_extendable(&self, id: &AuctionId) -> bool;
 
+    /// Returns whether every auction with this cutoff closes even if the close is missed, by the
+    /// committed state.
+    fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool;
+
     /// Returns the auctions that take bids at the last committed block's time.
     fn list_open_auctions(&self) -> Vec<AuctionId>;
 

@@ -340,6 +340,10 @@ impl Application for StubApplication {
         self.cutoff_ms.filter(|_| self.auction_ids.contains(id))
     }
 
+    fn is_cutoff_final(&self, _: Timestamp) -> bool {
+        true
+    }
+
     fn is_auction_extendable(&self, _: &crate::AuctionId) -> bool {
         false
     }

@@ -19,7 +19,8 @@ use crate::timing::{CLOSE_DEADLINE_SLACK, CUTOFF_DEADLINE_SLACK, MAX_QUEUE_DELAY
 const MAX_CUTOFF_DEADLINE_LEAD_MS: u64 = 1000;
 
 impl<A: Application> Replica<A> {
-    /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused.
+    /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused,
+    /// unless a cutoff needs a vote even so.
     pub fn get_close_deadline(&self) -> Option<MonotonicTime> {
         self.close_deadline
     }
@@ -51,7 +52,7 @@ impl<A: Application> Replica<A> {
 
     fn cast_time_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         if !self.env.can_close() {
-            return None;
+            return self.cast_outage_vote(reading);
         }
         let timestamp_ms = reading.to_timestamp();
         let handled_close_ms = self.time_voter.get_handled_close();
@@ -187,12 +188,15 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn update_close_deadline(&mut self) {
-        if !self.env.can_close() {
+        let schedule = self.chain.get_schedule();
+        let close_ms = match self.env.can_close() {
+            true => Some(schedule.find_next_close(self.time_voter.get_handled_close())),
+            false => self.find_outage_close(self.env.now.to_timestamp()),
+        };
+        let Some(close_ms) = close_ms else {
             self.close_deadline = None;
             return;
-        }
-        let schedule = self.chain.get_schedule();
-        let close_ms = schedule.find_next_close(self.time_voter.get_handled_close());
+        };
         let close_at = self.env.now.get_monotonic_time_at(close_ms);
         let tolerated = close_at..=close_at + 2 * CLOSE_DEADLINE_SLACK;
         if !self.close_deadline.is_some_and(|deadline| tolerated.contains(&deadline)) {

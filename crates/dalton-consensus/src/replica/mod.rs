@@ -11,6 +11,7 @@ mod execution_job;
 mod handover;
 mod load;
 mod omitted_batches;
+mod outage_votes;
 mod quorum_contact;
 mod reconnection;
 mod restoration;

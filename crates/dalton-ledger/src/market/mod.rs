@@ -43,8 +43,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, LoanId, PublicKey,
-    RulesVersion, SealedAuction, SealingKey, Timestamp, ValidatorIndex,
+    AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, LoanId, OutageRule,
+    PublicKey, RulesVersion, SealedAuction, SealingKey, Timestamp, ValidatorIndex,
 };
 
 pub(crate) use self::bidding::BidRequest;
@@ -185,6 +185,20 @@ impl Market {
     pub fn find_next_cutoff(&self, after_ms: Timestamp) -> Option<Timestamp> {
         let first = (Timestamp(after_ms.0.checked_add(1)?), AuctionId::ZERO);
         self.open_books.range(first..).next().map(|(&(cutoff_ms, _), _)| cutoff_ms)
+    }
+
+    /// Returns whether a missed close would neither extend nor void an auction with this cutoff.
+    pub fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool {
+        let keys = self.open_books.range((cutoff_ms, AuctionId::ZERO)..).map(|(key, _)| key);
+        keys.take_while(|key| key.0 == cutoff_ms).map(|key| &self.auctions[&key.1]).all(|auction| {
+            match auction.terms.outage_rule {
+                OutageRule::Close => true,
+                OutageRule::Void | OutageRule::Extend { .. } => false,
+                OutageRule::ExtendThenClose { max_extension_count, .. } => {
+                    auction.extension_count >= max_extension_count
+                }
+            }
+        })
     }
 
     pub fn list_auctions_awaiting_key(&self) -> Vec<(AuctionId, SealingKey)> {
