@@ -7,14 +7,17 @@
 A full read-back by every validator was rejected by arithmetic: 64 validators would make each archive read and hash 640 MB/s at 40,000 tx/s. But one validator that keeps its copy suffices.
 So the validators that publish a prunable range divide the heights by their remainder, and each looks up its partition after its random blocks. That adds one read of each block per archive.
 
-It remains open for damage after that lookup, which no protocol excludes, for the partition of a faulty validator, and for a partition that exceeds 128 blocks or 5 s, as after a long pause of pruning.
-Waiting for the whole partition would let a slow store stop pruning.
+**A partition was cut short** after 128 blocks or 5 s, as after a pause of pruning or at a slow store, and its other blocks were pruned unread. Waiting for the whole partition had been rejected, because a slow store would stop pruning.
+A validator now prunes up to the first block that it has not looked up, and continues at once. Fewer than 16 validators use several connections each.
+
+**Cost.** Pruning keeps up only while a lookup takes under about 2.4 s with four validators, or 9 s with 64, by arithmetic at the default interval.
+
+**What remains.** Damage after the last read, which no protocol excludes. A faulty validator can skip its partition, and the last read of those blocks is then the archive's own, up to 60 s earlier.
+Giving each block to more than `f` stake would shorten only that window, for 22 reads per block with 64 validators, and was not built.
 
 **Another copy.** A header does not show which copy of a repeated transaction has the position, so an archive's source can choose one with other signatures. The validator compared signatures,
 failed that block, and asked for it first from then on. It now compares ids.
 
 **Tests.** `the_partitions_hold_each_stored_height_once` and `a_reply_can_have_another_copy_of_the_transaction`. Neither case was run on processes.
 
-`known_issue_the_partitions_hold_each_height_after_a_pause_of_pruning` is an expected failure for the large partition.
-
-**Deleting a store.** A full verification of the remaining store before `validator submit` would take the scrub's 30 days at the reference size, and damage after an object's turn would still be unknown. So it was not built.
+`the_partitions_hold_each_pruned_height_after_a_pause_of_pruning` replaces an expected failure. `a_validator_looks_up_each_block_of_a_long_partition_before_it_prunes` runs on a cluster.

@@ -119,7 +119,7 @@ impl Pruning {
             publisher,
             prunable_block_count,
             next_advance_at: Instant::now(),
-            has_sample_failed: false,
+            is_sample_incomplete: false,
             forecast: DiskForecast::default(),
         };
         let (connector, stop_signal) =
@@ -200,7 +200,7 @@ struct Worker {
     publisher: RangePublisher,
     prunable_block_count: Arc<AtomicU64>,
     next_advance_at: Instant,
-    has_sample_failed: bool,
+    is_sample_incomplete: bool,
     forecast: DiskForecast,
 }
 
@@ -231,7 +231,7 @@ impl Worker {
         // Archives read only prunable blocks, so their ranges always lag `unneeded_height`.
         let is_held_back = archived_height <= unneeded_height
             || covered_height <= pruned_height
-            || self.has_sample_failed;
+            || self.is_sample_incomplete;
         if let Some(time_left) = self.forecast.record_sample(now, is_held_back, usable_bytes) {
             tracing::warn!(
                 %archived_height,
@@ -245,8 +245,12 @@ impl Worker {
         let mut target_height = covered_height.min(prunable_height);
         if target_height > pruned_height {
             self.next_advance_at = now + ADVANCE_INTERVAL;
-            target_height = self.sample_archives(sampler, confirmations, &gaps, target_height)?;
-            self.has_sample_failed = target_height <= pruned_height;
+            let height = self.sample_archives(sampler, confirmations, &gaps, target_height)?;
+            self.is_sample_incomplete = height < target_height;
+            if self.is_sample_incomplete && height > pruned_height {
+                self.next_advance_at = now;
+            }
+            target_height = height;
         }
         self.pruner.prune_blocks(target_height)?;
         if archived_height > Height(0) {
@@ -260,7 +264,7 @@ impl Worker {
         Ok(())
     }
 
-    /// Lowers `target_height` to what the archives cover that return a sample of those blocks.
+    /// Lowers `target_height` to what enough archives cover and have returned to `sampler`.
     fn sample_archives(
         &self,
         sampler: &mut Sampler,
@@ -268,6 +272,7 @@ impl Worker {
         gaps: &[Range<u64>],
         mut target_height: Height,
     ) -> Result<Height, StorageError> {
+        let mut checked_heights = HashMap::new();
         loop {
             let (heights, started_at) = (list_stored_heights(gaps, target_height), Instant::now());
             if heights.is_empty() {
@@ -275,23 +280,29 @@ impl Worker {
             }
             let mut archives = confirmations.limit_to_ranges(gaps);
             archives.retain(|archive| {
-                archive.confirmation.is_some_and(|last| {
-                    last.height >= target_height && confirmations.now_ms < last.expiry_ms
-                })
+                !checked_heights.contains_key(&archive.public_key)
+                    && archive.confirmation.is_some_and(|last| {
+                        last.height >= target_height && confirmations.now_ms < last.expiry_ms
+                    })
             });
+            if archives.is_empty() {
+                return Ok(target_height);
+            }
             let partition = self.publisher.get_partition();
-            for public_key in
-                sampler.list_failing_archives(&archives, &self.reader, &heights, partition)?
-            {
-                confirmations.ranges.remove(&public_key);
+            let results =
+                sampler.find_checked_heights(&archives, &self.reader, &heights, partition)?;
+            checked_heights.extend(archives.iter().map(|archive| archive.public_key).zip(results));
+            for ArchiveEntry { public_key, confirmation, .. } in &mut confirmations.archives {
+                if let Some((last, &height)) =
+                    confirmation.as_mut().zip(checked_heights.get(public_key))
+                {
+                    last.height = last.height.min(height);
+                }
             }
             confirmations.now_ms =
                 confirmations.now_ms.add_ms(started_at.elapsed().as_millis() as u64);
             let copy_count = self.config.required_archive_count as usize;
-            match confirmations.find_covered_height(copy_count, gaps) {
-                covered_height if covered_height < target_height => target_height = covered_height,
-                _ => return Ok(target_height),
-            }
+            target_height = target_height.min(confirmations.find_covered_height(copy_count, gaps));
         }
     }
 

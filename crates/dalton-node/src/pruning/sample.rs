@@ -4,7 +4,7 @@
 //! block's index and all of the block, although the reply is only a certificate.
 //!
 //! Each validator looks up random blocks, which no faulty peer can skip for it, and then its
-//! [`Partition`]. So one validator looks up each block before it prunes its own copy.
+//! [`Partition`]. It prunes only up to the first block of that partition that it has not looked up.
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -20,7 +20,7 @@ use dalton_client_protocol::{Query, Reply};
 use dalton_storage::{BlockReader, StorageError};
 use dalton_types::{ArchiveEntry, BlockHeader, Height, PublicKey, Transaction};
 use dalton_validator::Identity;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use rand::seq::IteratorRandom;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, timeout};
@@ -32,7 +32,9 @@ use crate::throttle::LogThrottle;
 const SAMPLE_BLOCK_COUNT: usize = 8;
 /// It bounds the blocks that a validator reads from its own disk for one sample.
 const MAX_PARTITION_BLOCK_COUNT: usize = 128;
-/// No further lookup starts after this long, so a slow store gets a smaller sample.
+/// The concurrent lookups of all partitions at one archive, if there are fewer partitions.
+const PARTITION_CONNECTION_COUNT: usize = 16;
+/// No further lookup starts on a connection after this long.
 const SAMPLE_DURATION: Duration = Duration::from_secs(5);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -47,6 +49,12 @@ pub struct Partition {
 struct SampledBlock {
     header: BlockHeader,
     transaction: Option<Transaction>,
+}
+
+struct Failure {
+    /// The block of the failed lookup.
+    height: Option<Height>,
+    error: Box<dyn Error>,
 }
 
 pub struct Sampler {
@@ -70,51 +78,79 @@ impl Sampler {
         Ok(Self { runtime, stop_signal, connector, failed_heights, throttle })
     }
 
-    /// Returns those of `archives` that do not return a sample of the blocks in `heights`.
-    pub fn list_failing_archives(
+    /// Looks up blocks of `heights` at each of `archives`. Returns for each the height through which
+    /// it counts, which is 0 after a failure.
+    pub fn find_checked_heights(
         &mut self,
         archives: &[ArchiveEntry],
         reader: &BlockReader,
         heights: &[Range<u64>],
         partition: Partition,
-    ) -> Result<Vec<PublicKey>, StorageError> {
+    ) -> Result<Vec<Height>, StorageError> {
         self.failed_heights.retain(|_, height| heights.iter().any(|span| span.contains(&height.0)));
-        let mut blocks = Vec::new();
-        let selected = select_heights(heights).chain(list_partition_heights(heights, partition));
-        for height in selected.chain(self.failed_heights.values().copied()) {
-            blocks.extend(reader.read_block(height)?.map(|block| SampledBlock {
-                header: block.record.header.clone(),
-                transaction: block.iter_positioned_transactions().choose(&mut rand::rng()).cloned(),
-            }));
-        }
+        let sample = select_heights(heights).chain(self.failed_heights.values().copied());
+        let sample = read_blocks(reader, sample)?;
+        let (own_heights, last_height) = select_partition_prefix(heights, partition);
+        let own_blocks = read_blocks(reader, own_heights)?;
+        let connection_count = (PARTITION_CONNECTION_COUNT / partition.count as usize).max(1);
         let check_archive = async |archive: &ArchiveEntry| {
-            let mut height = self.failed_heights.get(&archive.public_key).copied();
-            let mut blocks = Vec::from_iter(&blocks);
-            blocks.sort_by_key(|block| Some(block.header.height) != height);
-            let check = self.connector.check_archive(archive, &blocks, &mut height);
-            let result = tokio::select! {
-                result = timeout(SAMPLE_TIMEOUT, check) => result
-                    .unwrap_or_else(|_| Err(format!("no answer within {SAMPLE_TIMEOUT:?}").into())),
-                () = self.stop_signal.wait_for_stop() => Err("the validator is stopping".into()),
-            };
-            (result, height)
+            let height = self.failed_heights.get(&archive.public_key).copied();
+            let mut sample = Vec::from_iter(&sample);
+            sample.sort_by_key(|block| Some(block.header.height) != height);
+            self.check_blocks(archive, sample).await?;
+            let checks = (0..connection_count.min(own_blocks.len())).map(|index| {
+                let blocks = own_blocks[index..].iter().step_by(connection_count);
+                self.check_blocks(archive, blocks.collect())
+            });
+            let skipped_heights = try_join_all(checks).await?.into_iter().flatten();
+            Ok(skipped_heights.min().map_or(last_height, |height| height.subtract_blocks(1)))
         };
-        let (results, mut failing_keys) =
-            (self.runtime.block_on(join_all(archives.iter().map(check_archive))), Vec::new());
-        for (ArchiveEntry { public_key, address, .. }, result) in archives.iter().zip(results) {
-            let (Err(error), height) = result else { continue };
-            if self.throttle.record_occurrence().is_some() {
-                tracing::warn!(
-                    address,
-                    %error,
-                    "cannot read confirmed blocks back from an archive, so it does not count for pruning"
-                );
-            }
-            self.failed_heights.extend(height.map(|height| (*public_key, height)));
-            failing_keys.push(*public_key);
-        }
-        Ok(failing_keys)
+        let results = self.runtime.block_on(join_all(archives.iter().map(check_archive)));
+        let record_result = |(archive, result): (&ArchiveEntry, Result<Height, Failure>)| {
+            result.unwrap_or_else(|Failure { height, error }| {
+                if self.throttle.record_occurrence().is_some() {
+                    tracing::warn!(
+                        address = archive.address,
+                        %error,
+                        "cannot read confirmed blocks back from an archive, so it does not count for pruning"
+                    );
+                }
+                self.failed_heights.extend(height.map(|height| (archive.public_key, height)));
+                Height(0)
+            })
+        };
+        Ok(archives.iter().zip(results).map(record_result).collect())
     }
+
+    /// Returns the first of `blocks` that was skipped after [`SAMPLE_DURATION`].
+    async fn check_blocks(
+        &self,
+        archive: &ArchiveEntry,
+        blocks: Vec<&SampledBlock>,
+    ) -> Result<Option<Height>, Failure> {
+        let mut height = None;
+        let check = self.connector.check_archive(archive, &blocks, &mut height);
+        let result = tokio::select! {
+            result = timeout(SAMPLE_TIMEOUT, check) => result
+                .unwrap_or_else(|_| Err(format!("no answer within {SAMPLE_TIMEOUT:?}").into())),
+            () = self.stop_signal.wait_for_stop() => Err("the validator is stopping".into()),
+        };
+        result.map_err(|error| Failure { height, error })
+    }
+}
+
+fn read_blocks(
+    reader: &BlockReader,
+    heights: impl IntoIterator<Item = Height>,
+) -> Result<Vec<SampledBlock>, StorageError> {
+    let mut blocks = Vec::new();
+    for height in heights {
+        blocks.extend(reader.read_block(height)?.map(|block| SampledBlock {
+            header: block.record.header.clone(),
+            transaction: block.iter_positioned_transactions().choose(&mut rand::rng()).cloned(),
+        }));
+    }
+    Ok(blocks)
 }
 
 /// Returns distinct heights of `spans`, uniformly and in random order.
@@ -125,13 +161,13 @@ fn select_heights(spans: &[Range<u64>]) -> impl Iterator<Item = Height> {
     indexes.into_iter().filter_map(move |index| heights.clone().nth(index).map(Height))
 }
 
-fn list_partition_heights(
-    spans: &[Range<u64>],
-    partition: Partition,
-) -> impl Iterator<Item = Height> {
+/// Returns the first heights of `partition` in `spans`, and the height through which they are all.
+fn select_partition_prefix(spans: &[Range<u64>], partition: Partition) -> (Vec<Height>, Height) {
     let heights = spans.iter().cloned().flatten();
-    let own_heights = heights.filter(move |height| height % partition.count == partition.index);
-    own_heights.map(Height).take(MAX_PARTITION_BLOCK_COUNT)
+    let mut own_heights = heights.filter(|height| height % partition.count == partition.index);
+    let prefix = own_heights.by_ref().take(MAX_PARTITION_BLOCK_COUNT).map(Height).collect();
+    let end = own_heights.next().or(spans.last().map(|span| span.end));
+    (prefix, Height(end.unwrap_or_default()).subtract_blocks(1))
 }
 
 impl Connector {
@@ -140,13 +176,13 @@ impl Connector {
         Self { identity: identity.clone(), tls_ca_file }
     }
 
-    /// Sets `current_height` before each lookup.
+    /// Sets `current_height` before each lookup. Returns the first block that it has skipped.
     async fn check_archive(
         &self,
         archive: &ArchiveEntry,
         blocks: &[&SampledBlock],
         current_height: &mut Option<Height>,
-    ) -> Result<(), Box<dyn Error>> {
+    ) -> Result<Option<Height>, Box<dyn Error>> {
         let tls = self.tls_ca_file.as_deref().map(ClientTls::load_roots).transpose()?;
         let Identity { context, signer, .. } = self.identity.clone();
         let endpoint = Endpoint::from_archive_address(archive.address.clone());
@@ -159,7 +195,8 @@ impl Connector {
             return Err("the address does not serve the confirmed store".into());
         }
         let deadline = Instant::now() + SAMPLE_DURATION;
-        for block in blocks {
+        let mut blocks = blocks.iter();
+        for block in blocks.by_ref() {
             let height = *current_height.insert(block.header.height);
             let result = block.check_reply(connection.send_query(block.create_query()).await?);
             result.map_err(|cause| format!("block {height}: {cause}"))?;
@@ -167,7 +204,7 @@ impl Connector {
                 break;
             }
         }
-        Ok(())
+        Ok(blocks.next().map(|block| block.header.height))
     }
 }
 
@@ -208,7 +245,8 @@ mod tests {
     fn the_partitions_hold_each_stored_height_once() {
         let spans = [5..150, 1 << 40..(1 << 40) + 100];
         for count in [4, 7, 64] {
-            let list_heights = |index| list_partition_heights(&spans, Partition { index, count });
+            let list_heights =
+                |index| select_partition_prefix(&spans, Partition { index, count }).0;
             let mut heights: Vec<_> = (0..count).flat_map(list_heights).collect();
             heights.sort_unstable();
             assert!(heights.into_iter().eq(spans.iter().cloned().flatten().map(Height)), "{count}");
@@ -217,14 +255,18 @@ mod tests {
 
     /// That many become prunable at once after a pause of five minutes.
     #[test]
-    #[should_panic(expected = "no partition holds")]
-    fn known_issue_the_partitions_hold_each_height_after_a_pause_of_pruning() {
-        let spans = [1..1000, 1001..2000];
-        let list_heights = |index| list_partition_heights(&spans, Partition { index, count: 4 });
-        let heights = BTreeSet::from_iter((0..4).flat_map(list_heights));
-        for height in spans.iter().cloned().flatten().map(Height) {
-            assert!(heights.contains(&height), "no partition holds block {height}");
+    fn the_partitions_hold_each_pruned_height_after_a_pause_of_pruning() {
+        let mut heights = BTreeSet::new();
+        for index in 0..4 {
+            let mut first_height = 1;
+            while first_height < 2000 {
+                let spans = [first_height..1000, first_height.max(1001)..2000];
+                let (prefix, last) = select_partition_prefix(&spans, Partition { index, count: 4 });
+                heights.extend(prefix);
+                first_height = last.0 + 1;
+            }
         }
+        assert!(heights.into_iter().eq((1..1000).chain(1001..2000).map(Height)));
     }
 
     #[test]

@@ -1,5 +1,8 @@
 //! What neither validators nor lookups take on trust from a store.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
 use dalton_client::protocol::{ARCHIVE_INDEX, Hello};
 use dalton_types::HeightRange;
 
@@ -56,6 +59,37 @@ async fn damage_after_the_last_check_stops_pruning_until_it_is_repaired() {
     fs::remove_file(fixture.get_path("b/repaired-segments")).unwrap();
     confirm_all_blocks().await;
     fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, Height(1)).await;
+}
+
+#[tokio::test]
+async fn a_validator_looks_up_each_block_of_a_long_partition_before_it_prunes() {
+    const LAST_HEIGHT: Height = Height(300);
+    static RETURNED_HEIGHTS: Mutex<BTreeSet<Height>> = Mutex::new(BTreeSet::new());
+    let mut fixture = Fixture::start(&["a"], 2000, false).await;
+    // Only validator 0 prunes, so its partition holds every block.
+    fixture.cluster.configs[0].pruning.required_archive_count = 1;
+    fixture.cluster.wait_for_height(0, LAST_HEIGHT.add_blocks(3)).await;
+    fixture.advance_clocks().await;
+    let hidden = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = std::mem::replace(&mut fixture.archives[0].listener, hidden);
+    let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
+    tokio::spawn(history::relay_replies(
+        (listener, fixture.create_server_tls(0)),
+        fixture.get_address(0),
+        (fixture.cluster.create_connector(), hello),
+        |reply| {
+            let certified = match reply {
+                Reply::Block(block) => &block.certified,
+                Reply::Committed(found) => &found.certificate.block,
+                _ => return,
+            };
+            RETURNED_HEIGHTS.lock().unwrap().insert(certified.header.height);
+        },
+    ));
+    fixture.start_archive(0);
+    fixture.wait_for_pruning_of(0..1, LAST_HEIGHT).await;
+    let returned_count = RETURNED_HEIGHTS.lock().unwrap().range(..=LAST_HEIGHT).count();
+    assert_eq!(returned_count as u64, LAST_HEIGHT.0);
 }
 
 #[tokio::test]
