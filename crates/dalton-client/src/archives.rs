@@ -3,6 +3,7 @@
 //! An archive is not trusted. Only its answers with a certificate count.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -135,6 +136,40 @@ impl Client {
             Err(error) => error.to_string(),
         };
         Err(LookupError::ArchiveFailed { address: endpoint.redact_address(), detail })
+    }
+
+    /// Has the archive node at `address` read the blocks of `heights` from its store, in a single
+    /// attempt, and calls `count_block` after each. It sends only their headers, so this finds
+    /// damage, but proves nothing about a dishonest node.
+    pub async fn read_back_blocks(
+        &self,
+        address: &str,
+        heights: Range<Height>,
+        mut count_block: impl FnMut(),
+    ) -> Result<(), LookupError> {
+        if heights.is_empty() {
+            return Ok(());
+        }
+        let endpoint = Endpoint::from_archive_address(address.to_owned());
+        let (validators, first_height) = (&self.0.validators, heights.start);
+        let request = Request::StreamBlocks { request_id: 0, first_height, include_entries: false };
+        let (chain_id, transport) = (validators.genesis_context.chain_id, &validators.transport);
+        let read_blocks = async {
+            let connection =
+                Connection::open_with_request(chain_id, &endpoint, transport, &request);
+            let mut connection = connection.await.map_err(|error| error.to_string())?;
+            for height in (first_height.0..heights.end.0).map(Height) {
+                let reply = validators.read_reply(&endpoint, transport, &mut connection).await;
+                match reply.map_err(|error| error.to_string())? {
+                    Reply::Block(block) if block.certified.header.height == height => count_block(),
+                    Reply::Failed(error) => return Err(error.describe_for_archive()),
+                    _ => return Err(UNEXPECTED_REPLY.to_string()),
+                }
+            }
+            Ok(())
+        };
+        let address = endpoint.redact_address();
+        read_blocks.await.map_err(|detail| LookupError::ArchiveFailed { address, detail })
     }
 
     /// Returns the clearance of `reader` at `min_height` or later, on which more than `f` stake
@@ -348,8 +383,8 @@ impl Validators {
         query: Query,
     ) -> Result<Reply, ConnectionError> {
         let request = Request::Query { request_id: 0, query };
-        let connection = self.open_unless_stalled(endpoint, &self.transport, &request).await?;
-        self.read_reply(endpoint, &self.transport, connection).await
+        let mut connection = self.open_unless_stalled(endpoint, &self.transport, &request).await?;
+        self.read_reply(endpoint, &self.transport, &mut connection).await
     }
 
     /// Unlike on a link, dropping the future ends the transfer.
@@ -361,16 +396,16 @@ impl Validators {
     ) -> Result<Reply, ConnectionError> {
         let (chain_id, request) =
             (self.genesis_context.chain_id, Request::Query { request_id: 0, query });
-        let connection =
+        let mut connection =
             Connection::open_with_request(chain_id, endpoint, transport, &request).await?;
-        self.read_reply(endpoint, transport, connection).await
+        self.read_reply(endpoint, transport, &mut connection).await
     }
 
     async fn read_reply(
         &self,
         endpoint: &Endpoint,
         transport: &Transport,
-        mut connection: Connection,
+        connection: &mut Connection,
     ) -> Result<Reply, ConnectionError> {
         let total_timeout = self.transfer_timeout.max(REPLY_TIMEOUT);
         let response = read_until_silence(&mut connection.reader, REPLY_TIMEOUT, || ());

@@ -22,6 +22,7 @@ mod market;
 mod money;
 mod node;
 mod onboard;
+mod read_back;
 mod stage;
 mod statement;
 mod testnet;

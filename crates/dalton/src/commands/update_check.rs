@@ -17,6 +17,7 @@ use dalton_types::{
     ValidatorMask, ValidatorSet, find_archived_height,
 };
 
+use super::read_back::ReadBack;
 use super::validator::fetch_statuses;
 
 const UNAVAILABLE: &str = "nothing was submitted, because the cluster is unavailable";
@@ -43,6 +44,20 @@ pub async fn check_update(
     update: &ConfigurationUpdate,
     force: bool,
 ) -> Result<()> {
+    let read_back = check_cluster(client, update, force).await?;
+    if force || read_back.heights.is_empty() {
+        return Ok(());
+    }
+    read_back.check_archives(client).await?;
+    // The read-back can take days.
+    check_cluster(client, update, force).await.map(drop)
+}
+
+async fn check_cluster(
+    client: &Client,
+    update: &ConfigurationUpdate,
+    force: bool,
+) -> Result<ReadBack> {
     let handle_risk = |error| match force {
         true => Ok(()),
         false => Err(anyhow!("{error}. To accept that risk, add --force")),
@@ -58,14 +73,14 @@ pub async fn check_update(
         _ => None,
     });
     if !has_removal && release.is_none() && !update.changes.iter().any(changes_validators) {
-        return Ok(());
+        return Ok(ReadBack::default());
     }
     // Added validators have their addresses only on the ledger.
     let configurations = client.get_current_configurations().await.context(UNAVAILABLE)?;
     let context = &**configurations.get_latest();
     // The ledger applies no update of another configuration.
     if context.configuration_hash != update.configuration_hash {
-        return Ok(());
+        return Ok(ReadBack::default());
     }
     if let Some(release) = release {
         let state = client.get_upgrade_state().await.context(UNAVAILABLE)?;
@@ -83,7 +98,7 @@ pub async fn check_update(
     check_voters(context, update, voters, list_validators(None), handle_risk)?;
     check_rotations(context, update, voters).or_else(handle_risk)?;
     if !has_removal {
-        return Ok(());
+        return Ok(ReadBack::default());
     }
     let current = statuses
         .into_iter()
@@ -102,7 +117,9 @@ pub async fn check_update(
         archives,
         now_ms: client.get_cluster_time().await.context(UNAVAILABLE)?,
     };
-    copies.check_update(context, update).or_else(handle_risk)?;
+    let read_back = copies
+        .check_update(context, update)
+        .or_else(|error| handle_risk(error).map(|()| ReadBack::default()))?;
     if has_unopened_auction(client).await? {
         let dealers = current.iter().filter(|(_, replication)| !replication.lacks_shares);
         // A validator that has yet to commit the last update does not know of its reshare.
@@ -114,7 +131,7 @@ pub async fn check_update(
             >= context.validators.get_witness_stake();
         check_shares(context, update, dealers.map(|(index, _)| *index).collect(), is_reshared)?;
     }
-    Ok(())
+    Ok(read_back)
 }
 
 async fn has_unopened_auction(client: &Client) -> Result<bool> {
@@ -289,7 +306,12 @@ impl StoredHistory {
 }
 
 impl HistoryCopies {
-    fn check_update(&self, context: &ChainContext, update: &ConfigurationUpdate) -> Result<()> {
+    /// Returns the blocks of which `update` leaves only the archives' copies.
+    fn check_update(
+        &self,
+        context: &ChainContext,
+        update: &ConfigurationUpdate,
+    ) -> Result<ReadBack> {
         let next = context.apply_update(update)?.validators;
         let (removed_archives, mut remaining_archives): (Vec<_>, Vec<_>) =
             self.archives.iter().cloned().partition(|archive| {
@@ -311,18 +333,20 @@ impl HistoryCopies {
              which blocks they hold, and too few are reachable and current"
         );
         let removes_archive = removed_archives.iter().any(|archive| archive.confirmation.is_some());
-        let may_lose_block = |&height: &u64| {
+        // `default` applies to a removed validator that has not reported whether it holds the block.
+        let loses_copy = |height: u64, default: bool| {
             let contains_block = |index| self.histories.get(&index)?.contains_block(height);
             let holders = next.iter_indexes().filter(|&index| contains_block(index) == Some(true));
             let removes_holder = context.validators.iter_indexes().any(|index| {
-                next.get_entry(index).is_none() && contains_block(index) != Some(false)
+                next.get_entry(index).is_none() && contains_block(index).unwrap_or(default)
             });
             (removes_archive || removes_holder)
                 && next.sum_stake(holders) < next.get_witness_stake()
         };
+        let may_lose_block = |&height: &u64| loses_copy(height, true);
         let first_unarchived = archived_height.add_blocks(1).0;
         let boundaries = self.histories.values().flat_map(StoredHistory::list_boundaries);
-        let boundaries: BTreeSet<_> = boundaries.chain([first_unarchived]).collect();
+        let boundaries: BTreeSet<_> = boundaries.chain([1, first_unarchived]).collect();
         let mut heights = boundaries.range(first_unarchived..).copied();
         if let Some(first_missing) = heights.find(may_lose_block) {
             let end_height = heights.find(|height| !may_lose_block(height)).unwrap_or(u64::MAX);
@@ -335,7 +359,13 @@ impl HistoryCopies {
                 end_height - 1
             );
         }
-        Ok(())
+        let starts = boundaries.range(1..=first_unarchived).copied();
+        let spans = starts.clone().zip(starts.skip(1)).map(|(start, end)| start..end);
+        remaining_archives.retain(|archive| self.complete_archives.contains(&archive.public_key));
+        Ok(ReadBack {
+            heights: spans.filter(|span| loses_copy(span.start, false)).collect(),
+            addresses: remaining_archives.into_iter().map(|archive| archive.address).collect(),
+        })
     }
 }
 
@@ -389,7 +419,7 @@ mod tests {
             configuration_hash: context.configuration_hash,
             changes: vec![change.clone()],
         };
-        copies.check_update(&context, &update)
+        copies.check_update(&context, &update).map(drop)
     }
 
     #[test]

@@ -1,5 +1,8 @@
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use dalton_testnet::Testnet;
 use rustix::process::{Signal, kill_process};
 
 use crate::support::{
@@ -136,9 +139,13 @@ fn the_status_names_archives_with_the_same_store_id() {
     });
 }
 
-#[test]
-fn removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks() {
-    let workspace = Workspace::new();
+fn prepare_update(workspace: &Workspace, name: &str, change: &str) -> String {
+    workspace.run_json(0, &format!("validator propose -o {name} {change}"));
+    format!("{} --key operator.key", approve_proposal(workspace, name))
+}
+
+/// Registers two archives, and starts none. One confirmation permits the pruning of the first blocks.
+fn start_with_old_blocks(workspace: &Workspace) -> Testnet {
     let mut testnet = workspace.start_testnet_with(
         4,
         |spec| spec.parameters.snapshot_interval_blocks = 32,
@@ -151,25 +158,73 @@ fn removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks() {
         workspace.run_json(0, "block get")["height"].as_u64() >= Some(5)
     });
     restart_with_clock_offset(&mut testnet, Duration::from_secs(160));
-    let prepare_update = |name: &str, change: &str| {
-        workspace.run_json(0, &format!("validator propose -o {name} {change}"));
-        format!("{} --key operator.key", approve_proposal(&workspace, name))
-    };
     for index in 0..2 {
         testnet.get_layout().add_archive(|config, _| config.window_ms = 5000).unwrap();
         let address = testnet.get_layout().read_archive_address(index).unwrap();
         let change = format!("--set-archive testnet/archive-{index}/key.json {address}");
-        workspace.run_json(0, &prepare_update(&format!("addition-{index}"), &change));
+        workspace.run_json(0, &prepare_update(workspace, &format!("addition-{index}"), &change));
     }
-    let start_archive = |index| {
-        workspace
-            .spawn_command(&format!("archive start --config testnet/archive-{index}/config.toml"))
-    };
-    let (first_archive, runtime) = (start_archive(0), tokio::runtime::Runtime::new().unwrap());
+    testnet
+}
+
+fn wait_for_pruning(testnet: &Testnet) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     wait_until("all validators have pruned block 1", || {
         let statuses = runtime.block_on(dalton_testnet::query_statuses(testnet.get_layout()));
         statuses.iter().all(|status| status.is_some_and(|status| status.history_start.0 > 1))
     });
+}
+
+#[test]
+fn an_archive_is_removed_only_after_the_other_has_read_each_pruned_block() {
+    let workspace = Workspace::new();
+    let testnet = start_with_old_blocks(&workspace);
+    let start_archive = |index| {
+        workspace
+            .spawn_command(&format!("archive start --config testnet/archive-{index}/config.toml"))
+    };
+    let [first_archive, _second_archive] = [0, 1].map(start_archive);
+    wait_for_pruning(&testnet);
+    let submit =
+        prepare_update(&workspace, "removal", "--remove-archive testnet/archive-0/key.json");
+    let height = workspace.run_json(0, "block get")["height"].as_u64();
+    wait_until("both archives have confirmed the last block", || {
+        let output =
+            workspace.create_command(PROGRAM).args(["archive", "status", "--json"]).output();
+        let status: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        (0..2).all(|index| {
+            status["archives"][index]["entry"]["confirmation"]["height"].as_u64() >= height
+        })
+    });
+    drop(first_archive);
+
+    // The damage keeps the size and the time of the segment, so no periodic check reads it.
+    let mut path = workspace.get_path("testnet/archive-1/store/segments");
+    while let Ok(entries) = path.read_dir() {
+        path = entries.map(|entry| entry.unwrap().path()).min().unwrap();
+    }
+    let (file, metadata) =
+        (File::options().write(true).open(&path).unwrap(), path.metadata().unwrap());
+    file.write_all_at(&vec![0; metadata.len() as usize], 0).unwrap();
+    file.set_modified(metadata.modified().unwrap()).unwrap();
+    workspace.assert_error(1, &submit, "may remove the last cop");
+
+    let _first_archive = start_archive(0);
+    wait_until("the segment is repaired, and the update is accepted", || {
+        workspace.create_command(PROGRAM).args(submit.split(' ')).output().unwrap().status.success()
+    });
+}
+
+#[test]
+fn removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks() {
+    let workspace = Workspace::new();
+    let mut testnet = start_with_old_blocks(&workspace);
+    let start_archive = |index| {
+        workspace
+            .spawn_command(&format!("archive start --config testnet/archive-{index}/config.toml"))
+    };
+    let first_archive = start_archive(0);
+    wait_for_pruning(&testnet);
     drop(first_archive);
     // The offset ends the time for which the second archive waits for the first.
     restart_with_clock_offset(&mut testnet, Duration::from_secs(320));
@@ -184,7 +239,8 @@ fn removing_a_dead_archive_needs_force_while_the_other_reports_lost_blocks() {
         })
     });
 
-    let submit = prepare_update("removal", "--remove-archive testnet/archive-0/key.json");
+    let submit =
+        prepare_update(&workspace, "removal", "--remove-archive testnet/archive-0/key.json");
     workspace.assert_error(1, &submit, "the last copies of blocks 1 to");
     assert_eq!(workspace.run_json(0, &format!("{submit} --force"))["result"], "applied");
 }
