@@ -76,11 +76,22 @@ Two chaos scenarios proved sensitive to such shifts. With the base duration doub
 
 ## 0.6.0: one write discarded, and the other damaged
 
-No code was changed. Each of the two cases has the bytes of a state that must keep voting:
+Each of the two cases had the bytes of a state that must keep voting:
 
 | Discarded | Damaged | Same bytes as | A rejoin there would |
 | --- | --- | --- | --- |
 | The copy | The frame | A power loss during the frame's write | Halt the chain after a joint power loss, which can tear every log |
 | The frame | The copy | Damage to the obsolete copy alone | Halt a chain of fewer than four after one harmless fault |
 
-A third copy would move the limit to three faults, for a third sync per vote. `known_issue_a_discarded_wal_write_with_a_damaged_copy_requires_a_rejoin` shows the case.
+That was taken for a proof, but it only showed that each write held too little. Each now has a second part, with no further sync:
+
+| Write | Second part | Effect |
+| --- | --- | --- |
+| The frame | A duplicate, after the end marker | It replaces an invalid last frame. Applying a record that was never reported durable is safe |
+| The copy | A page with its position | It tells damage to the newest copy from damage to the obsolete one, and requires a rejoin |
+
+**Test.** `a_discarded_wal_write_and_a_damaged_page_of_the_other_forget_no_entry` replaces the expected failure, for 12 entries instead of one, and accepts the recovered vote besides a rejoin.
+
+**Cost.** A frame is written twice, and a copy has 4 KiB more: 20 KiB instead of 12 for a vote. Opening scans both files once more. The latency was not measured.
+
+**What remains.** One write is discarded, and all of the other is erased. For the frame, those are the bytes of a torn write: `known_issue_a_discarded_wal_write_and_the_erasure_of_the_other_forget_no_entry`. Only a third sync would move that limit.

@@ -206,20 +206,30 @@ impl FrameWriter {
 
     /// Writes the content of `buffer` as one frame, and empties `buffer`.
     pub fn write_frame(&mut self, buffer: &mut FrameBuffer) -> Result<()> {
-        self.write_frame_and_suffix(buffer, &[])
+        self.write_frame_and_suffix(buffer, |_| Vec::new())
     }
 
-    /// Like [`Self::write_frame`], followed by an *end marker*: a page that the next frame overwrites.
-    pub fn write_frame_and_end_marker(&mut self, buffer: &mut FrameBuffer) -> Result<()> {
+    /// Like [`Self::write_frame`], followed by pages that later frames overwrite: an *end marker* if
+    /// `has_end_marker`, and a *duplicate* of the frame.
+    pub fn write_duplicated_frame(
+        &mut self,
+        buffer: &mut FrameBuffer,
+        has_end_marker: bool,
+    ) -> Result<()> {
         let end_position = self.position.add_bytes(get_frame_bytes(buffer.body_bytes) as u64);
-        let mut page = self.salt.encode_checked(&end_position);
-        page.resize(PAGE_BYTES, 0);
-        self.write_frame_and_suffix(buffer, &page)
+        let mut marker = self.salt.encode_checked(&end_position);
+        marker.resize(if has_end_marker { PAGE_BYTES } else { 0 }, 0);
+        self.write_frame_and_suffix(buffer, |frame| [&marker, frame].concat())
     }
 
-    fn write_frame_and_suffix(&mut self, buffer: &mut FrameBuffer, suffix: &[u8]) -> Result<()> {
+    fn write_frame_and_suffix(
+        &mut self,
+        buffer: &mut FrameBuffer,
+        create_suffix: impl FnOnce(&[u8]) -> Vec<u8>,
+    ) -> Result<()> {
         let frame_bytes = buffer.finish_frame(self.salt, self.position, self.synced_position);
-        self.write_pages(buffer, frame_bytes, suffix)?;
+        let suffix = create_suffix(&buffer.memory[..frame_bytes]);
+        self.write_pages(buffer, frame_bytes, &suffix)?;
         self.position = self.position.add_bytes(frame_bytes as u64);
         Ok(())
     }
@@ -293,15 +303,24 @@ impl FrameReader {
 
     /// Returns `None` unless a complete and valid frame was written at `position`.
     pub fn read_frame(&self, position: Position) -> Result<Option<Frame>> {
-        let header = self.read_header(position.offset)?.filter(|header| {
+        self.read_frame_at(position, position.offset)
+    }
+
+    /// Returns a valid duplicate of the frame at `position`.
+    pub fn find_duplicate(&self, position: Position) -> Result<Option<Frame>> {
+        let mut offsets = (position.offset..self.file_bytes).step_by(PAGE_BYTES).skip(1);
+        offsets.find_map(|offset| self.read_frame_at(position, offset).transpose()).transpose()
+    }
+
+    fn read_frame_at(&self, position: Position, offset: u64) -> Result<Option<Frame>> {
+        let header = self.read_header(offset)?.filter(|header| {
             header.position == position
                 && header.body_bytes < self.file_bytes
-                && position.offset + get_frame_bytes(header.body_bytes as usize) as u64
-                    <= self.file_bytes
+                && offset + get_frame_bytes(header.body_bytes as usize) as u64 <= self.file_bytes
         });
         let Some(header) = header else { return Ok(None) };
         let mut frame = Frame { position, body: vec![0; header.body_bytes as usize] };
-        let body_offset = frame.get_body_position().offset;
+        let body_offset = offset + HEADER_BYTES as u64;
         let is_valid = read_bytes_at(&self.file, &self.path, &mut frame.body, body_offset)?
             && self.salt.compute_checksum(&frame.body) == header.body_checksum;
         Ok(is_valid.then_some(frame))

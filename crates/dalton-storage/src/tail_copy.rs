@@ -22,6 +22,7 @@ const COPY_FILES: [&str; 2] = ["tail-0", "tail-1"];
 /// The initial size of a file, within which a sync changes no file system metadata.
 const FILE_BYTES: usize = 512 << 10;
 const SECTOR_BYTES: usize = 512;
+const LABEL_BYTES: usize = size_of::<Position>() + CHECKSUM_BYTES;
 const SECTOR_PAYLOAD_BYTES: usize = SECTOR_BYTES - CHECKSUM_BYTES;
 
 pub struct TailCopy<T> {
@@ -35,13 +36,16 @@ pub struct TailCopies<T> {
     pub newest: Option<TailCopy<T>>,
     /// Whether a file has no valid copy, for another cause than a write that ended between sectors.
     pub has_damage: bool,
+    /// The highest position that the label of such a file states.
+    pub damaged_position: Option<Position>,
 }
 
 /// `root` is the log's directory.
 pub fn read_copies<T: BorshDeserialize>(root: &Path, salt: Salt) -> Result<TailCopies<T>> {
     let (mut copies, mut has_damage, mut has_files) = (Vec::new(), false, false);
+    let mut damaged_position = None;
     for (file_index, (path, salt)) in list_files(root, salt).into_iter().enumerate() {
-        let TailFile { mut body, is_intact } = TailFile::read(&path, salt)?;
+        let TailFile { mut body, is_intact, labeled_position } = TailFile::read(&path, salt)?;
         let is_present = read_file_size(&path)?.is_some();
         if body.is_none() && is_present {
             // Release 0.4.0 wrote a frame.
@@ -49,7 +53,9 @@ pub fn read_copies<T: BorshDeserialize>(root: &Path, salt: Salt) -> Result<TailC
             body = frame.map(|frame| frame.body);
         }
         has_files |= is_present;
-        has_damage |= body.is_none() && !is_intact;
+        if body.is_none() && !is_intact {
+            (has_damage, damaged_position) = (true, damaged_position.max(labeled_position));
+        }
         if let Some(body) = body {
             let (position, record) = decode(&body)
                 .map_err(|error| StorageError::from_unknown_format(&path, 0, error))?;
@@ -58,7 +64,7 @@ pub fn read_copies<T: BorshDeserialize>(root: &Path, salt: Salt) -> Result<TailC
     }
     let newest = copies.into_iter().max_by_key(|copy| copy.position);
     // Releases through 0.3.0 wrote no tail files.
-    Ok(TailCopies { newest, has_damage: has_damage && has_files })
+    Ok(TailCopies { newest, has_damage: has_damage && has_files, damaged_position })
 }
 
 #[derive(Default)]
@@ -66,6 +72,8 @@ struct TailFile {
     body: Option<Vec<u8>>,
     /// Whether no sector is missing or invalid.
     is_intact: bool,
+    /// The highest position in a *label*: the page after a copy, which states its position.
+    labeled_position: Option<Position>,
 }
 
 impl TailFile {
@@ -79,7 +87,9 @@ impl TailFile {
         let content = payloads.concat();
         let checked_body = (content.split_first_chunk())
             .and_then(|(length, rest)| rest.get(..u32::from_le_bytes(*length) as usize));
+        let labels = bytes.chunks(PAGE_BYTES).filter_map(|page| page.get(..LABEL_BYTES));
         Ok(Self {
+            labeled_position: labels.filter_map(|label| salt.decode_checked(label)).max(),
             body: checked_body.and_then(|bytes| salt.strip_checksum(bytes)).map(<[u8]>::to_vec),
             is_intact: checked_body.is_some()
                 && payloads.len() * SECTOR_BYTES == bytes.len().max(FILE_BYTES),
@@ -123,7 +133,9 @@ impl TailCopyWriter {
         let (_, salt) = self.writers[self.next_file_index];
         let content = encode(&salt.encode_checked(&(position, record)));
         let size_bytes = content.len().div_ceil(SECTOR_PAYLOAD_BYTES) * SECTOR_BYTES;
-        EncodedCopy(encode_sectors(salt, content, size_bytes.next_multiple_of(PAGE_BYTES)))
+        let mut bytes = encode_sectors(salt, content, size_bytes.next_multiple_of(PAGE_BYTES));
+        bytes.extend(encode_sectors(salt, salt.encode_checked(&position), PAGE_BYTES));
+        EncodedCopy(bytes)
     }
 
     /// `buffer` must be empty.

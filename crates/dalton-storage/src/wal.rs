@@ -21,7 +21,7 @@ use crate::directory::{
     write_atomically,
 };
 use crate::error::{IoContext, Result, StorageError};
-use crate::frame::{FrameBuffer, FrameReader, FrameWriter, Position, Salt, get_frame_bytes};
+use crate::frame::{Frame, FrameBuffer, FrameReader, FrameWriter, Position, Salt, get_frame_bytes};
 use crate::sync_marker::SyncMarker;
 use crate::sync_thread::SyncThread;
 use crate::tail_copy::{TailCopyWriter, read_copies};
@@ -156,11 +156,8 @@ impl WalState {
         let mut position = Position::from_segment(state.segment);
         let mut last_position = position;
         while let Some(frame) = file.read_frame(position)? {
-            let record = decode(&frame.body).map_err(|error| {
-                StorageError::from_unknown_format(&file.path, position.offset, error)
-            })?;
             last_position = position;
-            state.apply_record(record);
+            state.apply_record(decode_record(file, &frame)?);
             position = frame.get_end_position();
         }
         if position < synced_position || position.offset == 0 {
@@ -177,6 +174,19 @@ impl WalState {
             && !file.has_end_marker(position)?
         {
             return Err(file.create_lost_frame_error(position));
+        }
+        let is_copied = copies.newest.as_ref().is_some_and(|copy| copy.position >= position);
+        // The disk may have discarded one of the last two writes, and damaged the other.
+        if !is_copied {
+            if let Some(position) = copies.damaged_position.filter(|&it| it >= position) {
+                return Err(get_file(position.segment).create_lost_frame_error(position));
+            }
+            for position in [position, Position::from_segment(state.segment + 1)] {
+                let file = get_file(position.segment);
+                if let Some(frame) = file.find_duplicate(position)? {
+                    state.apply_record(decode_record(file, &frame)?);
+                }
+            }
         }
         if let Some(copy) = copies.newest {
             state.last_copy_index = copy.file_index;
@@ -283,10 +293,8 @@ impl Wal {
             self.segment_end_offset = end_offset + SEGMENT_BYTES;
         }
         // The frame after a full segment is in the other file, and would leave an end marker intact.
-        match end_offset < self.segment_end_offset {
-            true => self.writer.write_frame_and_end_marker(&mut self.buffer)?,
-            false => self.writer.write_frame(&mut self.buffer)?,
-        }
+        let has_end_marker = end_offset < self.segment_end_offset;
+        self.writer.write_duplicated_frame(&mut self.buffer, has_end_marker)?;
         let tail_copies = match &mut self.tail_copies {
             Some(tail_copies) => tail_copies,
             unopened => {
@@ -312,6 +320,12 @@ impl Wal {
         }
         self.marker.write_position(self.writer.synced_position)
     }
+}
+
+fn decode_record(file: &FrameReader, frame: &Frame) -> Result<WalRecord> {
+    decode(&frame.body).map_err(|error| {
+        StorageError::from_unknown_format(&file.path, frame.position.offset, error)
+    })
 }
 
 fn get_path(directory: &Directory, segment: u64) -> PathBuf {

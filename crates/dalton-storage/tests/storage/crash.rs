@@ -199,20 +199,36 @@ fn damage_to_the_last_wal_frame_and_its_copy_requires_a_rejoin() {
     }
 }
 
+/// Damages one write of each entry. The other is discarded, and a power loss takes the sync marker.
+fn check_discarded_writes(apply_damage: fn(bytes: &mut [u8], first_offset: usize)) {
+    for (index, Interval { before, after }) in WAL_INTERVALS.iter().enumerate() {
+        let is_written = |path: &Path| !path.ends_with("synced") && before[path] != after[path];
+        for (path, bytes) in after.iter().filter(|(path, _)| is_written(path)) {
+            let (mut image, mut bytes) = (before.clone(), bytes.clone());
+            let offset = bytes.iter().zip(&before[path]).position(|(new, old)| new != old).unwrap();
+            apply_damage(&mut bytes, offset);
+            image.insert(path.clone(), bytes);
+            let state = Fixture::from_image(&image).open_session().recovered.voting_state;
+            assert!(
+                state.requires_rejoin || state.view.0 as usize == index + 5,
+                "a synced entry is forgotten without a rejoin: {path:?} in interval {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_discarded_wal_write_and_a_damaged_page_of_the_other_forget_no_entry() {
+    check_discarded_writes(|bytes, offset| bytes[offset] ^= 1);
+    check_discarded_writes(|bytes, offset| {
+        bytes[offset - offset % PAGE_BYTES..][..PAGE_BYTES].fill(0)
+    });
+}
+
 #[test]
 #[should_panic(expected = "a synced entry is forgotten without a rejoin")]
-fn known_issue_a_discarded_wal_write_with_a_damaged_copy_requires_a_rejoin() {
-    let Interval { before, after } = &WAL_INTERVALS[0];
-    let is_written = |path: &Path| path != Path::new("wal/synced") && before[path] != after[path];
-    for (path, bytes) in after.iter().filter(|(path, _)| is_written(path)) {
-        // The other write is discarded, and a power loss takes the sync marker.
-        let (mut image, mut bytes) = (before.clone(), bytes.clone());
-        let offset = bytes.iter().zip(&before[path]).position(|(new, old)| new != old).unwrap();
-        bytes[offset] ^= 1;
-        image.insert(path.clone(), bytes);
-        let state = Fixture::from_image(&image).open_session().recovered.voting_state;
-        assert!(state.requires_rejoin, "a synced entry is forgotten without a rejoin");
-    }
+fn known_issue_a_discarded_wal_write_and_the_erasure_of_the_other_forget_no_entry() {
+    check_discarded_writes(|bytes, offset| bytes[offset..].fill(0));
 }
 
 #[test]

@@ -151,8 +151,10 @@ fn any_subdirectory_can_be_missing() {
 fn damage_to_synced_votes_requires_a_rejoin() {
     let path = "wal/000000000000";
     let find_last_byte = |bytes: &[u8]| bytes.iter().rposition(|&byte| byte != 0).unwrap();
-    let end_marker_offset = find_last_byte(&IMAGE[Path::new(path)]) / PAGE_BYTES * PAGE_BYTES;
-    let last_offset = find_last_byte(&IMAGE[Path::new(path)][..end_marker_offset]);
+    let bytes = &IMAGE[Path::new(path)];
+    let find_previous_byte = |offset| find_last_byte(&bytes[..offset / PAGE_BYTES * PAGE_BYTES]);
+    // The last frame has one page, and precedes the end marker and its duplicate.
+    let last_offset = find_previous_byte(find_previous_byte(find_last_byte(bytes)));
     // Without the marker, later frame headers show that a frame was synced.
     for (offset, has_marker) in [(last_offset, true), (0, false), (20 * PAGE_BYTES, false)] {
         let fixture = Fixture::from_image(&IMAGE);
