@@ -1,5 +1,6 @@
 //! The operations that end an epoch. A block ends at most one, however many of them it holds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dalton_types::{
@@ -13,7 +14,8 @@ use crate::accounts::{Handle, WorkingSet};
 use crate::archives::Archives;
 use crate::penalties::{BlockPosition, Penalties};
 
-/// Bounds the approvals that one block verifies.
+/// Bounds the approvals that one block verifies. From rules version 5 on, this many more attempts are
+/// reserved for operators.
 pub const MAX_UPDATE_ATTEMPTS_PER_BLOCK: u32 = 4;
 /// The blocks that a chain recovery discards can have started later epochs. A vote names no
 /// configuration, so votes of a reused epoch would pass for a rollback or an equivocation.
@@ -58,6 +60,8 @@ pub(crate) struct EpochExecution<'a> {
     pub context: &'a ChainContext,
     pub named_accounts: HashMap<PublicKey, Handle>,
     attempt_count: u32,
+    /// The account indexes of the operators that have not used their reserved attempt.
+    reserved_senders: BTreeSet<u32>,
     has_rejoin: bool,
     pub refund_events: Vec<LedgerEvent>,
     /// The context after the update, and the bonds of its added validators.
@@ -70,10 +74,18 @@ impl<'a> EpochExecution<'a> {
             context,
             named_accounts,
             attempt_count: 0,
+            reserved_senders: BTreeSet::new(),
             has_rejoin: false,
             refund_events: Vec::new(),
             update: None,
         }
+    }
+
+    /// Reserves one attempt for each of the oldest of `operator_indexes`, because an operator can
+    /// register any number of newer ones.
+    pub fn reserve_attempts(&mut self, operator_indexes: BTreeSet<u32>) {
+        let count = MAX_UPDATE_ATTEMPTS_PER_BLOCK as usize;
+        self.reserved_senders = operator_indexes.into_iter().take(count).collect();
     }
 
     pub fn execute_rejoin(
@@ -119,16 +131,19 @@ impl<'a> EpochExecution<'a> {
     /// Returns the context after `update`, if it is approved. This uses one of the block's attempts.
     pub fn verify_update(
         &mut self,
+        sender_index: u32,
         update: &ConfigurationUpdate,
         approvals: &[Approval],
     ) -> Result<ChainContext, TransactionResult> {
         if self.has_update() || update.configuration_hash != self.context.configuration_hash {
             return Err(TransactionResult::StaleConfiguration);
         }
-        if self.attempt_count == MAX_UPDATE_ATTEMPTS_PER_BLOCK {
-            return Err(TransactionResult::LimitExceeded);
+        if !self.reserved_senders.remove(&sender_index) {
+            if self.attempt_count == MAX_UPDATE_ATTEMPTS_PER_BLOCK {
+                return Err(TransactionResult::LimitExceeded);
+            }
+            self.attempt_count += 1;
         }
-        self.attempt_count += 1;
         if self.context.verify_approvals(update, approvals).is_err() {
             return Err(TransactionResult::InvalidApprovals);
         }

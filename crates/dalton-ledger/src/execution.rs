@@ -112,6 +112,15 @@ pub(crate) fn execute_block(
         upgrade: UpgradeExecution::new(&parent.upgrade, input.time_ms),
         unusable_keys: (input.rules_version >= RulesVersion::V2).then_some(&parent.unusable_keys),
     };
+    if input.rules_version >= RulesVersion::V5 {
+        let updates = transactions.iter().zip(handles.iter().step_by(2)).filter(|(it, _)| {
+            matches!(it.get_body().operation, Operation::UpdateConfiguration { .. })
+        });
+        let senders = updates.filter_map(|(_, &sender)| block.accounts.get_account(sender));
+        let operators =
+            senders.filter(|it| block.registry.registry.get_roles(it.index, it.roles).operator);
+        block.epochs.reserve_attempts(operators.map(|account| account.index).collect());
+    }
     block.penalties.begin_block(context, parent.time_ms, input);
     if let Some(recovery) = input.recovery {
         block.epochs.execute_recovery(&mut block.penalties, recovery, input.rules_version);
@@ -486,7 +495,7 @@ impl BlockState<'_> {
                 if !checks_tolerance && sealing.loses_shares(context, update, is_key_needed) {
                     return TransactionResult::SealingSharesInUse;
                 }
-                let next = match epochs.verify_update(update, approvals) {
+                let next = match epochs.verify_update(account.index, update, approvals) {
                     Ok(next) => next,
                     Err(failure) => return failure,
                 };

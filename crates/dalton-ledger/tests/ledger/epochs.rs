@@ -119,10 +119,37 @@ fn a_block_applies_one_update_and_verifies_a_bounded_number() {
         let entries = fixture.commit_operations(fixture.get_time_after(1), 0, operations);
         entries.last().unwrap().result
     };
-    let attempts = vec![invalid; MAX_UPDATE_ATTEMPTS_PER_BLOCK as usize];
+    // One more attempt is reserved for the sender.
+    let attempts = vec![invalid; MAX_UPDATE_ATTEMPTS_PER_BLOCK as usize + 1];
     assert_eq!(commit_operations([attempts, vec![valid.clone()]].concat()), LimitExceeded);
     assert_eq!(commit_operations(vec![valid; 2]), StaleConfiguration);
     assert_eq!(fixture.ledger.get_context().epoch, Epoch(1));
+}
+
+#[test]
+fn an_operator_and_those_that_it_registers_do_not_use_up_the_attempt_of_an_older_one() {
+    for (rules_version, expected) in
+        [(RulesVersion::V4, LimitExceeded), (RulesVersion::V5, Applied)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.rules_version = rules_version;
+        let roles = Roles { operator: true, ..Roles::NONE };
+        let registrations =
+            (10..31).map(|key| Operation::RegisterAccount { public_key: get_key(key), roles });
+        fixture.commit_operations(fixture.get_time_after(1), 0, registrations);
+        let [valid, invalid] = [&[0, 1, 2, 3, 4][..], &[0]]
+            .map(|signers| fixture.create_update(&[create_restake(0, 2)], signers));
+        let time_ms = fixture.get_time_after(1);
+        let senders = [0; 10].into_iter().chain(11..31);
+        let attempts = senders.map(|key| (key, invalid.clone())).chain([(10, valid)]);
+        let transactions = Vec::from_iter(attempts.map(|(key, operation)| {
+            fixture.create_transaction(get_key(key), time_ms.add_ms(1000), operation)
+        }));
+        let results = fixture.commit_transactions(time_ms, &transactions);
+        assert_eq!(results.last(), Some(&Some(expected)));
+        let verified = results.iter().filter(|&&result| result != Some(LimitExceeded));
+        assert!(verified.count() <= 2 * MAX_UPDATE_ATTEMPTS_PER_BLOCK as usize);
+    }
 }
 
 #[test]
