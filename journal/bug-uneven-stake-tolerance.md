@@ -26,7 +26,7 @@ A general fix needs a key generation that reveals nothing, such as publicly veri
 This example needs 115 validators. For up to 64, the table shows only that this search fails, not that no allocation exists.
 
 **Slow rounds.** An independent model tester measured `sealing_key_unavailable` for 143 s after an update, with stakes 160, 160, 160 and 1 and eight keys. Those stakes now get 4 shares instead of 121.
-Sets that still need over 100 shares remain that slow. Running the new key's round first was rejected by reasoning: it delays the reshares that protect open auctions.
+Sets that still needed over 100 shares remained that slow; see [the order of rounds](bug-reshares-delay-new-key.md).
 
 **Cost.** Up to 8 ms in the prototype, in a block that starts rounds.
 
@@ -43,6 +43,3 @@ The suggestion is the set with the least sum of changes that a search finds amon
 and the next update would probably lose that luck. The units are whole fractions of each stake as well as of the total, so 60 equal stakes with 8 uneven ones get changes to those 8 only.
 
 **Tests**, seen to fail before: `a_new_chain_needs_stakes_whose_sealing_tolerates_f` and `an_update_must_keep_a_sealing_tolerance_of_f_and_can_repair_a_smaller_one`. A property test checks that every suggestion is accepted.
-
-**Expected to fail**, for what remains: `known_issue_reshares_of_large_keys_delay_a_new_key`,
-which counts the shares that the ledger's order of rounds deals before those of the new key.

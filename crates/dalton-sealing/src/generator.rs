@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 
-use dalton_types::{KeyGenerationStep, Nonce, Operation, Round, RoundNumber, SharedKey};
+use dalton_types::{
+    KeyGenerationStep, MonotonicTime, Nonce, Operation, Round, RoundNumber, SealingState, SharedKey,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
@@ -14,6 +17,9 @@ use crate::keys::HeldKey;
 use crate::secrets::PendingRound;
 use crate::session::Session;
 use crate::{LedgerView, Member, Outcome, SecretBytes, Secrets};
+
+/// The longest wait of a reshare for other rounds, which lost shares can keep from completing.
+const MAX_DEFERRAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Generator {
     member: Member,
@@ -26,6 +32,8 @@ pub(crate) struct Generator {
     last_stored_round: Option<RoundNumber>,
     sessions: BTreeMap<RoundNumber, Session>,
     held_keys: BTreeMap<RoundNumber, Arc<HeldKey>>,
+    /// The round for which the reshares of older keys wait, and until when.
+    deferral: Option<(RoundNumber, MonotonicTime)>,
 }
 
 impl Generator {
@@ -38,6 +46,7 @@ impl Generator {
             secrets,
             sessions: BTreeMap::new(),
             held_keys: BTreeMap::new(),
+            deferral: None,
         }
     }
 
@@ -58,7 +67,7 @@ impl Generator {
         for shared in &state.keys {
             self.load_key(shared);
         }
-        for round in state.iter_pending_rounds() {
+        for round in self.select_rounds(state, input.now) {
             // Once a round has finished, its confirmation does not wait for the others' logs.
             if !outcome.has_more_work || !self.sessions.contains_key(&round.number) {
                 let finished_count = self.secrets.finished.len();
@@ -90,6 +99,23 @@ impl Generator {
         let bytes = self.secrets.encode_bytes();
         let hash = blake3::hash(&bytes);
         (std::mem::replace(&mut self.stored_hash, hash) != hash).then_some(bytes)
+    }
+
+    /// Returns the pending rounds to work on. After a configuration update, new auctions wait for the
+    /// new key or the newest key's reshare, so the other reshares wait for one of those.
+    fn select_rounds<'a>(&mut self, state: &'a SealingState, now: MonotonicTime) -> Vec<&'a Round> {
+        let mut rounds = Vec::from_iter(state.iter_pending_rounds().map(|round| &**round));
+        if let Some(newest) = state.keys.last()
+            && let Some(first) = newest.reshare.as_ref().or(state.generation.as_ref())
+            && first.configuration_number != newest.round.configuration_number
+        {
+            let deferral = self.deferral.take().filter(|&(number, _)| number == first.number);
+            let (_, end) =
+                *self.deferral.insert(deferral.unwrap_or((first.number, now + MAX_DEFERRAL)));
+            let deferred_count = rounds.iter().take_while(|it| it.number != first.number).count();
+            rounds.drain(..if now < end { deferred_count } else { 0 });
+        }
+        rounds
     }
 
     /// Loads the shares of the keys in `view`, which may be older than the secrets.

@@ -241,32 +241,6 @@ fn holders_of_a_needed_key_are_removed_only_after_its_reshare() {
     assert_eq!(fixture.commit_update(&removals), Applied);
 }
 
-/// One worker takes the pending rounds in order, and each dealer deals one share to each player.
-#[test]
-#[should_panic(expected = "the shares of reshares are dealt before those of the new key")]
-fn known_issue_reshares_of_large_keys_delay_a_new_key() {
-    let mut fixture = Fixture::with_stakes(&[1; 103]);
-    fixture.commit_step(0, Start);
-    for _ in 1..MAX_SEALING_KEYS {
-        fixture.confirm_pending_rounds();
-        assert_eq!(fixture.commit_day_long_auction(), Applied);
-        let update = fixture.create_update(&[create_restake(0, 1)], &Vec::from_iter(0..103));
-        assert_eq!(fixture.commit_operation(0, update).result, Applied);
-    }
-    assert_eq!(fixture.commit_day_long_auction(), SealingKeyUnavailable);
-    let state = fixture.ledger.get_sealing_state();
-    assert_eq!(state.keys.len(), MAX_SEALING_KEYS - 1);
-    assert!(state.keys.iter().all(|shared| shared.round.players.len() > 100));
-    let count_dealt_shares = |round: &Round| round.dealers.len() * round.players.len();
-    let reshares = state.iter_pending_rounds().take_while(|round| round.previous.is_some());
-    let earlier_count: usize = reshares.map(|round| count_dealt_shares(round)).sum();
-    let own_count = count_dealt_shares(state.generation.as_ref().unwrap());
-    assert!(
-        earlier_count <= own_count,
-        "the shares of reshares are dealt before those of the new key: {earlier_count} > {own_count}"
-    );
-}
-
 #[test]
 fn upgrade_reallocates_shares_that_the_current_rules_allocate_differently() {
     let uneven_stakes = [251, 251, 151, 100, 1];

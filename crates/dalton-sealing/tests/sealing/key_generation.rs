@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dalton_sealing::testing::{Coalition, TestSealingKey};
 use dalton_sealing::{Content, Lane, LedgerView};
@@ -28,6 +28,22 @@ impl Cluster {
         self.run_blocks(1);
     }
 
+    fn commit_update(&mut self) {
+        let context = self.ledger.get_context().clone();
+        let changes =
+            vec![ConfigurationChange::SetStake { index: convert_index(0), stake: Stake(1) }];
+        let update =
+            ConfigurationUpdate { configuration_hash: context.configuration_hash, changes };
+        let create_approval = |(index, key)| Approval {
+            validator: convert_index(index),
+            signature: context.sign_message(key as &PrivateKey, &&update),
+        };
+        let approvals = self.chain.validator_keys.iter().enumerate().map(create_approval).collect();
+        let operation = Operation::UpdateConfiguration { update, approvals };
+        self.submit_operation(&self.chain.account_keys[0].clone(), operation);
+        self.run_until(|cluster| cluster.ledger.get_context().epoch != context.epoch);
+    }
+
     fn rejoin_with_empty_disk(&mut self, index: usize) {
         self.nodes[index].disk = None;
         self.start_nodes(index..index + 1);
@@ -51,6 +67,32 @@ fn validators_that_were_down_compute_their_shares_from_the_ledger() {
     cluster.start_nodes(5..7);
     cluster.stop_nodes(0..2);
     cluster.open_auction(AUCTION, shared.key);
+}
+
+#[test]
+fn a_key_for_new_auctions_waits_for_at_most_two_rounds_after_an_update() {
+    let mut cluster = Cluster::start(&[1; 4]);
+    for key_count in 1..=dalton_ledger::MAX_SEALING_KEYS {
+        cluster.finish_rounds();
+        assert_eq!(cluster.get_state().keys.len(), key_count);
+        cluster.create_auction();
+        cluster.submissions.clear();
+        cluster.commit_update();
+        let mut dealt_rounds = BTreeSet::new();
+        while cluster.get_state().get_current_key(cluster.ledger.get_context()).is_none() {
+            dealt_rounds.extend(cluster.submissions.iter().filter_map(|it| match it.1 {
+                Operation::GenerateKey { step: KeyGenerationStep::DealerLog { round, .. } } => {
+                    Some(round)
+                }
+                _ => None,
+            }));
+            cluster.run_blocks(1);
+        }
+        assert!((1..=2).contains(&dealt_rounds.len()), "{key_count} keys: {dealt_rounds:?}");
+    }
+    let oldest_key = cluster.get_state().keys[0].key;
+    cluster.finish_rounds();
+    cluster.open_auction(AUCTION, oldest_key);
 }
 
 #[test]
