@@ -20,7 +20,7 @@
 **Open.**
 
 - In that last run validator 3's [votes of the discarded epoch](bug-discarded-epoch-stops-chain.md) stopped the chain, which continued after a second recovery with `--discard-prepared`. That is fixed.
-- A record of 0.5.0 has no such number, so the end of its epoch still voids it, until the key signs with 0.6.0.
-- If over `f` keys lose their records and certify a rival, the holder of the first recovery does not exit.
+- A record of 0.5.0 has no such number, so the end of its epoch still voids it, until the key signs with 0.6.0: `known_issue_a_lock_of_release_0_5_0_outlasts_a_discarded_block_that_ends_its_epoch`.
+- If over `f` keys lose their records and certify a rival, the holder of the first recovery does not exit. Such a key equals one that never approved, which must be able to: `known_issue_keys_without_their_approval_records_approve_no_rival_of_a_committed_recovery`.
 - Keys that only a discarded update has added hold no lock. If they are a quorum of its configuration, that branch can continue. No rule can stop it: those validators cannot tell the recovery from a partition, in which they must commit. `known_issue_the_keys_of_a_discarded_update_commit_nothing` is an expected failure.
 - The model of the rounds still has no block that ends the epoch.

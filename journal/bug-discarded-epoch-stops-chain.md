@@ -12,4 +12,4 @@
 
 **Test.** `votes_of_a_discarded_epoch_do_not_stop_the_recovered_chain`, which was an expected failure.
 
-**Cost.** `epoch` no longer counts the epochs. A recovery that 0.5.0 has proposed keeps the bug.
+**Cost.** `epoch` no longer counts the epochs. A recovery that 0.5.0 has proposed keeps the bug, because its approved block fixes the next epoch: `known_issue_a_recovery_of_rules_version_4_skips_the_epochs_that_it_can_have_discarded`.

@@ -40,7 +40,7 @@ const LINK_DRAIN_DELAY: Duration = Duration::from_millis(400);
 const RELINK_DELAY: Duration = Duration::from_secs(2);
 /// How long the link to an unconnected validator waits for each key of an uncommitted rotation.
 /// The other key is locked out meanwhile, and commits must resume within 2 s of its return.
-const KEY_SWITCH_INTERVAL: Duration = Duration::from_millis(900);
+pub const KEY_SWITCH_INTERVAL: Duration = Duration::from_millis(900);
 
 #[derive(Clone)]
 pub struct Membership {

@@ -12,15 +12,15 @@ use std::time::{Duration, Instant};
 use dalton_network::{Network, NetworkEvent};
 use dalton_sync::{SyncMessage, SyncRequest};
 use dalton_types::{
-    Application, BlockHeader, BlockRecord, ConfigurationChain, ConfigurationProof, Height,
-    ValidatorIndex, Vote, decode,
+    Application, BlockHeader, BlockRecord, ChainContext, ConfigurationChain, ConfigurationProof,
+    Height, ValidatorEntry, ValidatorIndex, Vote, decode,
 };
 use dalton_validator::PeerMessage;
 
 use super::install::{Installation, PendingRecovery};
 use super::{RecoveryError, RecoveryFile, Result};
 use crate::NodeConfig;
-use crate::membership::{Membership, replace_keys};
+use crate::membership::{KEY_SWITCH_INTERVAL, Membership, replace_keys};
 use crate::peers::send_message;
 use crate::proof_exchange::ProofExchange;
 use crate::upgrade::find_required_release;
@@ -94,6 +94,9 @@ impl VoteExchange {
         let (network, events) = ProofExchange { config, private_key, peer_socket }
             .connect_peers(membership.linked_context.clone(), membership.peer_addresses.clone())?;
         let (mut resend_at, mut warn_at) = (Instant::now(), Instant::now() + WARNING_INTERVAL);
+        let (mut linked, mut connected) =
+            (Some(membership.linked_context.as_ref().clone()), BTreeSet::new());
+        let mut switch_at = Instant::now() + KEY_SWITCH_INTERVAL;
         let (mut known_count, mut fetch) =
             (None, None::<JoinHandle<Option<Arc<ConfigurationChain>>>>);
         while !self.installation.is_certified() && !self.is_obsolete() {
@@ -105,7 +108,11 @@ impl VoteExchange {
             }
             let chain = self.installation.local.membership.configurations.get_chain();
             if known_count.replace(chain.get_proofs().len()) != known_count {
-                self.update_links(config, &network, &chain)?;
+                self.update_links(config, &network, &chain, &mut linked)?;
+            }
+            if let Some(linked) = linked.as_mut().filter(|_| Instant::now() >= switch_at) {
+                self.alternate_keys(&network, &chain, linked, &connected)?;
+                switch_at = Instant::now() + KEY_SWITCH_INTERVAL;
             }
             if Instant::now() >= resend_at {
                 self.send_votes(&network, None);
@@ -122,7 +129,11 @@ impl VoteExchange {
                 fetch = fetch.or_else(|| self.start_fetch(config));
             }
             match events.recv_timeout(RESEND_INTERVAL) {
-                Ok(NetworkEvent::Connected(peer)) => self.send_votes(&network, Some(peer)),
+                Ok(NetworkEvent::Connected(peer)) => {
+                    connected.insert(peer);
+                    self.send_votes(&network, Some(peer));
+                }
+                Ok(NetworkEvent::Disconnected(peer)) => drop(connected.remove(&peer)),
                 Ok(NetworkEvent::ConfigurationProof(proof)) => self.append_proofs(&[*proof]),
                 Ok(NetworkEvent::Frame(frame)) => {
                     if let Ok(PeerMessage::Sync(message)) = decode(&frame.payload) {
@@ -135,14 +146,15 @@ impl VoteExchange {
         Ok(())
     }
 
-    /// Links to the keys that finished peers use. A validator that a prepared block rotates waits with
-    /// its old key until the recovery's proof exists. One that it removes can be the only one with the
-    /// blocks, so it keeps its link until an update follows the recovery.
+    /// Links to the keys that finished peers use. A validator that a prepared block removes can be the
+    /// only one with the blocks, so it keeps its link until an update follows the recovery. That
+    /// clears `current`, the context of the links.
     fn update_links(
         &self,
         config: &NodeConfig,
         network: &Network,
         chain: &ConfigurationChain,
+        current: &mut Option<ChainContext>,
     ) -> Result<()> {
         network.set_configuration_proofs(chain.get_proofs());
         let (membership, latest) =
@@ -151,6 +163,7 @@ impl VoteExchange {
         let (proof_count, change_count) =
             (self.list_new_proofs(chain).len(), self.list_changes().len());
         if proof_count > change_count {
+            *current = None;
             network
                 .set_validators(latest, &config.list_peer_addresses(chain, membership.index)?)?;
         } else if proof_count == change_count {
@@ -159,7 +172,39 @@ impl VoteExchange {
             let keys = peers.filter_map(|(index, _)| Some((index, latest.get_public_key(index)?)));
             if let Some(context) = replace_keys(linked, keys) {
                 network.set_validators(&context.validators, &membership.peer_addresses)?;
+                *current = Some(context);
             }
+        }
+        Ok(())
+    }
+
+    /// Switches the link to each unconnected peer that the proposal rotates to its other key. Which
+    /// one it waits with depends on whether it has committed the rotation.
+    fn alternate_keys(
+        &self,
+        network: &Network,
+        chain: &ConfigurationChain,
+        linked: &mut ChainContext,
+        connected: &BTreeSet<ValidatorIndex>,
+    ) -> Result<()> {
+        let (headers, membership) =
+            (&self.pending.proposal.headers, &self.installation.local.membership);
+        let stored = headers.iter().filter_map(|it| chain.find_context(it.configuration_hash).ok());
+        let contexts = stored.chain(self.installation.blocks.iter().map(|it| &it.context));
+        let contexts = Vec::from_iter(contexts);
+        let select_key = |(index, entry): (_, &ValidatorEntry)| {
+            let keys = contexts.iter().filter_map(|it| it.validators.get_public_key(index));
+            let mut later_keys =
+                keys.clone().skip_while(|&key| key != entry.public_key).chain(keys);
+            let key = later_keys.find(|&key| key != entry.public_key)?;
+            (index != membership.index && !connected.contains(&index)).then_some((index, key))
+        };
+        let keys = Vec::from_iter(linked.validators.iter_entries().filter_map(select_key));
+        if !keys.is_empty()
+            && let Some(context) = replace_keys(linked, keys)
+        {
+            network.set_validators(&context.validators, &membership.peer_addresses)?;
+            *linked = context;
         }
         Ok(())
     }

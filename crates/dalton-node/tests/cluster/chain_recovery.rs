@@ -573,9 +573,8 @@ async fn a_discarded_update_does_not_end_the_exchange_of_commit_votes() {
     assert_eq!(certificate.configurations[0].block.header, proposal.headers[0]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lock_outlasts_a_discarded_block_that_ends_its_epoch() {
-    let (mut cluster, _) = Cluster::install_recovery_below_update().await;
+/// Validators 1 and 2 fetch the update that their recovery discards, and propose a recovery after it.
+async fn propose_after_discarded_update(cluster: &mut Cluster) -> RecoveryProposal {
     cluster.start_node(3, None);
     let height = cluster.wait_for_status(3, |_| true).await.committed_height;
     for index in 1..3 {
@@ -586,6 +585,59 @@ async fn a_lock_outlasts_a_discarded_block_that_ends_its_epoch() {
     cluster.stop_running_nodes();
     let rival = cluster.propose_from_reports(1..4);
     assert!(rival.headers.last().unwrap().epoch > Epoch(0));
+    rival
+}
+
+fn list_approval_records(config: &dalton_node::NodeConfig) -> Vec<PathBuf> {
+    let directories = [config.key_file.parent().unwrap(), &config.data_directory];
+    let entries = directories.into_iter().flat_map(|it| fs::read_dir(it).unwrap());
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.to_str().unwrap().contains("approved-recovery")).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the key approves a rival")]
+async fn known_issue_a_lock_of_release_0_5_0_outlasts_a_discarded_block_that_ends_its_epoch() {
+    let (mut cluster, proposal) = Cluster::install_recovery_below_update().await;
+    let record = format!("epoch = 0\nheight = 1\nhash = \"{}\"\n", proposal.headers[0].get_hash());
+    for path in list_approval_records(&cluster.configs[1]) {
+        fs::write(path, &record).unwrap();
+    }
+    let rival = propose_after_discarded_update(&mut cluster).await;
+    assert!(cluster.approve_recovery(1, &rival).is_err(), "the key approves a rival");
+}
+
+#[test]
+#[should_panic(expected = "the keys approve a rival")]
+fn known_issue_keys_without_their_approval_records_approve_no_rival_of_a_committed_recovery() {
+    let cluster = Cluster::create(4, |_| {});
+    cluster.approve_and_install(0..3, &cluster.propose_from_reports(0..3));
+    for index in 1..3 {
+        for path in list_approval_records(&cluster.configs[index]) {
+            fs::remove_file(path).unwrap();
+        }
+        cluster.delete_data_directory(index);
+    }
+    let rival = cluster.propose_from_reports(1..4);
+    let is_refused = (1..4).any(|index| cluster.approve_recovery(index, &rival).is_err());
+    assert!(is_refused, "the keys approve a rival");
+}
+
+/// A discarded block can have started epoch 1, and its votes then pass for those of the recovered chain.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the recovered chain reuses the next epoch")]
+async fn known_issue_a_recovery_of_rules_version_4_skips_the_epochs_that_it_can_have_discarded() {
+    let mut cluster = Cluster::create(4, |_| {});
+    cluster.approve_and_install(0..4, &cluster.propose_with_rules_4(0..4));
+    cluster.start_nodes(0..4).await;
+    let epoch = cluster.wait_for_status(0, |status| status.epoch > Epoch(0)).await.epoch;
+    assert!(epoch >= RECOVERED_EPOCH, "the recovered chain reuses the next epoch");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_outlasts_a_discarded_block_that_ends_its_epoch() {
+    let (mut cluster, _) = Cluster::install_recovery_below_update().await;
+    let rival = propose_after_discarded_update(&mut cluster).await;
     for (index, round) in [(1, 0), (2, 1)] {
         assert_refused(cluster.approve_in_round(index, &rival, round), "which may be committed");
     }
@@ -999,21 +1051,42 @@ async fn waiting_validators_follow_the_only_finished_one_to_its_rotated_key() {
     cluster.commit_transfers(1).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn waiting_validators_keep_the_old_key_of_a_rotation_that_only_an_absent_one_has_committed() {
-    let mut cluster = Cluster::create(4, |_| {});
-    let (proposal, _, key_file) = cluster.install_prepared_rotation().await;
+/// Returns a genesis file with the proof of the rotation that `proposal` holds as a prepared block.
+fn save_rotation_checkpoint(
+    cluster: &Cluster,
+    proposal: &RecoveryProposal,
+    key_file: &std::path::Path,
+) -> PathBuf {
     let (chain, header) = (&cluster.chain, proposal.headers[proposal.headers.len() - 2].clone());
     let mut configuration = Configuration { number: 1, ..chain.context.get_configuration() };
     configuration.validators[2].as_mut().unwrap().public_key =
-        files::load_private_key(&key_file).unwrap().get_public_key();
+        files::load_private_key(key_file).unwrap().get_public_key();
     let votes = chain.sign_quorum(Phase::Commit, &header, View(1), (0..4).map(ValidatorIndex));
     let proof = CommitProof { descendants: Vec::new(), votes: votes.into() };
     let checkpoint =
         vec![ConfigurationProof { block: CertifiedHeader { header, proof }, configuration }];
     let path = cluster.directory.path().join("checkpoint.json");
     files::save_checkpoint(&path, &Genesis { checkpoint, ..chain.genesis.clone() }).unwrap();
-    cluster.configs[3].genesis_file = path;
+    path
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_validators_link_to_the_new_key_of_one_that_has_learned_of_its_rotation() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let (proposal, _, key_file) = cluster.install_prepared_rotation().await;
+    cluster.configs[2].genesis_file = save_rotation_checkpoint(&cluster, &proposal, &key_file);
+    cluster.configs[2].key_file = key_file;
+    let new_key_start = cluster.spawn_start(2);
+    cluster.join_starts([0, 1].map(|index| cluster.spawn_start(index))).await;
+    cluster.nodes[2] = Some(new_key_start.join().unwrap().unwrap());
+    cluster.commit_transfers(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_validators_keep_the_old_key_of_a_rotation_that_only_an_absent_one_has_committed() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let (proposal, _, key_file) = cluster.install_prepared_rotation().await;
+    cluster.configs[3].genesis_file = save_rotation_checkpoint(&cluster, &proposal, &key_file);
     cluster.start_node(3, None);
     let starts = [0, 1].map(|index| cluster.spawn_start(index));
     // Validator 3 answers their requests with the rotation's proof.
