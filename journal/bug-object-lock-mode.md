@@ -14,3 +14,5 @@
 **Cost.** One more request per segment. A server that answers that request with 400 and a code other than `InvalidArgument`, `InvalidRequest` or `NotImplemented` now gets no writes.
 
 **Limit.** Credentials that may never read the configuration still write without a legal hold, because they look like those of a plain bucket. The log says `Unknown`.
+
+**A listing without end,** found by reading. A truncated page of versions without new markers was requested forever. It is now an error, which the first test also shows.

@@ -1,6 +1,7 @@
 """Statuses and messages of the `dalton` command."""
 
 import os
+import shutil
 import subprocess
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
@@ -9,10 +10,11 @@ from typing import IO
 import pytest
 
 from dalton_ledger import Client, save_key
+from dalton_ledger.operations import Transfer
 
-from .cluster import DALTON, DAY_MS, Cluster
+from .cluster import DALTON, DAY_MS, Cluster, start_cluster
 from .proxy import start_http_server
-from .readers import add_key, register_account
+from .readers import add_key, register_account, wait_for_archives
 
 
 def run_process(
@@ -132,3 +134,25 @@ def test_plain_s3_store_needs_no_certificate_authorities(cluster: Cluster, tmp_p
         )
     assert "builder error" not in process.stderr
     assert paths, process
+
+
+def test_restore_names_the_cause_of_a_failed_write(tmp_path: Path) -> None:
+    with (
+        start_cluster(tmp_path, "--validators=1", "--archives=1") as cluster,
+        Client(cluster.genesis, cluster.endpoints, key=cluster.bob, timeout_s=120) as client,
+    ):
+        transfers = [Transfer(cluster.alice.account, 1)] * 15_000
+        client.submit_transactions(client.sign_transactions(cluster.bob, transfers))
+        wait_for_archives(cluster, client.get_height())
+    shutil.rmtree(cluster.directory / "validator-0/data")
+    # The limit admits the files of the write-ahead log, and Python ignores SIGXFSZ.
+    restore = "archive", "restore", "--config=validator-0/config.toml", "--store=archive-0/store"
+    process = subprocess.run(
+        ["prlimit", f"--fsize={3 << 19}", DALTON, *restore],
+        cwd=cluster.directory,
+        capture_output=True,
+        text=True,
+        restore_signals=False,
+    )
+    assert process.returncode == 1
+    assert "data/0" in process.stderr

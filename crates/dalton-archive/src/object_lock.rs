@@ -183,7 +183,12 @@ impl Bucket {
             if !page.is_truncated {
                 break;
             }
-            markers = Some((page.next_key_marker, page.next_version_id_marker));
+            let next_markers = (page.next_key_marker, page.next_version_id_marker);
+            if markers.replace(next_markers.clone()) == Some(next_markers) {
+                return Err(create_error(
+                    "ListObjectVersions repeats the markers of a truncated page",
+                ));
+            }
         }
         let mut objects = BTreeMap::<_, Vec<_>>::new();
         for version in versions.into_iter().rev() {
@@ -356,6 +361,7 @@ mod tests {
                     hold_sender.send(head.contains("x-amz-object-lock-legal-hold: ON")).unwrap();
                     (200, String::new())
                 }
+                (200, "truncated") => (200, "<R><IsTruncated>true</IsTruncated></R>".to_owned()),
                 (200, state) => {
                     (200, format!("<C><ObjectLockEnabled>{state}</ObjectLockEnabled></C>"))
                 }
@@ -398,5 +404,8 @@ mod tests {
             *response.lock() = (403, code);
             assert_eq!(store.restore_configuration_proofs().await.is_ok(), is_skipped, "{code}");
         }
+        *response.lock() = (200, "truncated");
+        let error = store.restore_configuration_proofs().await.unwrap_err();
+        assert!(error.to_string().contains("repeats the markers"), "{error}");
     }
 }

@@ -1,8 +1,10 @@
 //! Creating a validator's data directory from an archive.
 
+use std::sync::mpsc;
+
 use dalton_archive::{Archive, ArchiveError, ArchivedSnapshot, Store, Tail};
 use dalton_client::files;
-use dalton_storage::Storage;
+use dalton_storage::{Storage, StorageEvent};
 use dalton_types::{Height, SNAPSHOT_DISTANCE_BLOCKS};
 use futures_util::TryStreamExt;
 
@@ -70,8 +72,8 @@ pub async fn restore_validator(
     };
 
     Storage::create_for_rejoin(&storage_config)?;
-    // A failed write also fails the sync.
-    let (mut storage, _) = Storage::open(&storage_config, |event| tracing::error!(?event))?;
+    let (sender, events) = mpsc::channel();
+    let (mut storage, _) = Storage::open(&storage_config, move |event| drop(sender.send(event)))?;
     for proof in proofs {
         storage.store_configuration_proof(proof)?;
     }
@@ -86,7 +88,15 @@ pub async fn restore_validator(
     for height in end_height.0 + 1..=last_height.0 {
         storage.store_block(tail.read_block(Height(height)).await?);
     }
-    storage.start_data_sync().wait_until_durable()?;
+    // A failed write also fails the sync, but only its event has the cause.
+    if let Err(error) = storage.start_data_sync().wait_until_durable() {
+        drop(storage);
+        let cause = events.try_iter().find_map(|event| match event {
+            StorageEvent::Failed(cause) => Some(cause),
+            StorageEvent::Persisted { .. } => None,
+        });
+        return Err(cause.unwrap_or(error).into());
+    }
     if let Some((height, snapshot)) = snapshot {
         let snapshots = storage.get_snapshot_store();
         snapshots.write_snapshot(height, |writer| writer.write_all(&snapshot.bytes))?;
