@@ -10,9 +10,12 @@ use dalton_types::{
     AuctionId, LedgerEvent, Operation, PublicKey, Transaction, TransactionResult, is_auction_event,
 };
 
-use crate::{Query, Reply, Request, StateAnswer, StateQuery, Statement, compute_possession_proof};
+use crate::{
+    NO_TRANSACTION_INDEX, Query, Reply, Request, StateAnswer, StateQuery, Statement,
+    compute_possession_proof,
+};
 
-/// What the ledger permits a reader. Each level includes the earlier ones.
+/// What the ledger permits a reader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Clearance {
     Anonymous,
@@ -21,6 +24,9 @@ pub enum Clearance {
     Auditor,
     /// The key of a validator or of a registered archive.
     Node,
+    /// A key of an account whose scopes permit no reading. Unlike an unknown or removed key, it is
+    /// missing nothing in a public selection of events.
+    WriteOnly,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +35,8 @@ pub enum Requirement {
     Public,
     /// Anyone may ask, and the answer depends on the reader.
     AnyReader,
+    /// Any key of an account or a node.
+    AnyKey,
     AnyAccount,
     Account(PublicKey),
     /// The auctioneer, or else `bidder`.
@@ -94,6 +102,9 @@ impl Query {
             Self::Transaction(_) | Self::BlockContent { first_index: None, .. } => {
                 Requirement::AnyReader
             }
+            Self::BlockContent { first_index: Some(NO_TRANSACTION_INDEX), .. } => {
+                Requirement::AnyKey
+            }
             Self::BlockContent { first_index: Some(_), .. } => Requirement::AnyAccount,
             Self::Account { public_key: account, .. }
             | Self::AccountStatement { account, .. }
@@ -148,7 +159,10 @@ impl View {
         let sees_everything = self.clearance.sees_everything();
         self.permit_if(match requirement {
             Requirement::Public | Requirement::AnyReader => true,
-            Requirement::AnyAccount => self.clearance != Clearance::Anonymous,
+            Requirement::AnyKey => self.clearance != Clearance::Anonymous,
+            Requirement::AnyAccount => {
+                sees_everything || matches!(self.clearance, Clearance::Account(_))
+            }
             Requirement::Account(account) => sees_everything || self.is_among([Some(account)]),
             Requirement::Book { auction_id, bidder } => {
                 sees_everything || self.is_among([bidder]) || self.owns_book(Some(auction_id))
@@ -260,6 +274,7 @@ impl View {
     fn permit_if(&self, is_permitted: bool) -> Result<(), Denial> {
         is_permitted.then_some(()).ok_or(match self.clearance {
             Clearance::Anonymous => Denial::KeyRequired,
+            Clearance::WriteOnly => Denial::UnknownKey,
             _ => Denial::Forbidden,
         })
     }

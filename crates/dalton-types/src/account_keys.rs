@@ -84,7 +84,7 @@ pub struct AccountProfile {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum AuthorityError {
-    /// The only cause that a signer without a key of the account can observe.
+    /// A signer without a key of the account observes only this and [`Self::ProposalAlreadyExecuted`].
     #[error("a signer is not a key of the account")]
     UnknownKey,
     #[error(
@@ -106,6 +106,9 @@ pub enum AuthorityError {
     ApproverRemoved,
     #[error("the amount exceeds the rest of the key's limit for this UTC day")]
     TransferLimitExceeded,
+    /// Replaces any other cause, because the execution may have ended its approvers' authority.
+    #[error("the proposal has been executed; the account's statement has its result")]
+    ProposalAlreadyExecuted,
 }
 
 impl AccountProfile {

@@ -62,6 +62,7 @@ class Undetermined:
     """`transaction` may have committed, or may still until its expiry: submit it again.
 
     The timeout passed, or validators do not accept it at present for the reason `refusal_code`.
+    The code `proposal_already_executed` is final: some transaction has executed the proposal.
     """
 
     transaction: Transaction = field(repr=False)
@@ -89,8 +90,10 @@ def parse_outcomes(transactions: list[Transaction], text: str) -> list[Outcome]:
             return Committed(TransactionCertificate(1, *shared_parts[report["height"]], inclusion))
         if report["kind"] == "expired":
             return Expired()
-        refusal = report["refusal"]
-        return Undetermined(transaction, report["reason"], refusal and refusal["reason"])
+        refusal = report["refusal"] or {}
+        is_executed = refusal.get("cause") == "proposal_already_executed"
+        code = refusal["cause"] if is_executed else refusal.get("reason")
+        return Undetermined(transaction, report["reason"], code)
 
     return list(map(parse_outcome, transactions, reports))
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dalton_types::{MonotonicTime, Refusal, ValidatorIndex, ValidatorMask};
+use dalton_types::{AuthorityError, MonotonicTime, Refusal, ValidatorIndex, ValidatorMask};
 
 use super::selector::{Selector, Strategy};
 use super::timing::compute_backoff;
@@ -45,6 +45,8 @@ pub(super) struct Submission {
     /// Sent to these in the current pass over the validators.
     tried: ValidatorMask,
     refused_for_sender: ValidatorMask,
+    /// Separate from `refused_for_sender`, so that one validator cannot choose this cause.
+    refused_as_executed: ValidatorMask,
     refused_as_too_far: ValidatorMask,
     pub refused_as_expired: ValidatorMask,
     /// The calls of [`Self::select_recipients`].
@@ -272,7 +274,7 @@ impl Submission {
 
     /// Returns the validators whose refusal a commit would prove false.
     pub fn get_refusers(&self) -> ValidatorMask {
-        self.refused_for_sender | self.refused_as_too_far
+        self.refused_for_sender | self.refused_as_executed | self.refused_as_too_far
     }
 
     /// Records [`Refusal::UnknownSender`], [`Refusal::Unauthorized`] or [`Refusal::ExpiryTooFar`],
@@ -284,6 +286,9 @@ impl Submission {
         refusal: &Refusal,
     ) -> bool {
         let refusers = match refusal {
+            Refusal::Unauthorized { cause: AuthorityError::ProposalAlreadyExecuted } => {
+                &mut self.refused_as_executed
+            }
             Refusal::UnknownSender | Refusal::Unauthorized { .. } => &mut self.refused_for_sender,
             _ => &mut self.refused_as_too_far,
         };

@@ -1,8 +1,8 @@
 //! Queries of accounts' keys and roles, and of the money supply.
 
 use dalton_types::{
-    AccountProfile, BookedBalance, Height, MoneySupply, PublicKey, Refusal, Roles, RulesVersion,
-    Transaction,
+    AccountProfile, AuthorityError, BookedBalance, Height, MoneySupply, PublicKey, Refusal, Roles,
+    RulesVersion, Transaction,
 };
 
 use super::Ledger;
@@ -34,7 +34,12 @@ impl Ledger {
             &head.auctions,
             &head.market,
         );
-        authority.map(drop).map_err(|cause| Refusal::Unauthorized { cause })
+        authority.map(drop).map_err(|cause| Refusal::Unauthorized {
+            cause: match head.registry.has_executed_proposal(transaction) {
+                true => AuthorityError::ProposalAlreadyExecuted,
+                false => cause,
+            },
+        })
     }
 
     /// Returns the roles with which `key` reads for `account`, if it may read.
@@ -43,6 +48,12 @@ impl Ledger {
         let index = accounts.find_index(account)?;
         let party = Party { key: *account, index };
         head.registry.find_read_roles(party, accounts.get_account(index).roles, key)
+    }
+
+    /// Returns whether `key` is a key of `account`, whatever its scopes.
+    pub fn has_account_key(&self, account: &PublicKey, key: &PublicKey) -> bool {
+        let profile = self.get_profile_at(account, self.get_height()).ok().flatten();
+        profile.is_some_and(|profile| profile.find_key(key).is_some())
     }
 
     /// Returns `None` if the account was not registered after the block at `height`.

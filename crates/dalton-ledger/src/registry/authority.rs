@@ -28,6 +28,10 @@ impl Registry {
             && !self.customized_indexes.contains(index)
     }
 
+    pub fn has_executed_proposal(&self, transaction: &Transaction) -> bool {
+        transaction.find_proposal().is_some_and(|id| self.proposals.contains_proposal(id))
+    }
+
     /// `index` and `registered_roles` are those of the sender.
     pub fn check_authority(
         &self,

@@ -41,9 +41,13 @@ impl ExecutedProposals {
         let has_shared_room = self.account_indexes.len() < MAX_SHARED_COUNT;
         let limit = if has_shared_room { MAX_COUNT_PER_ACCOUNT } else { RESERVED_COUNT };
         let has_room = self.counts.get(&account).is_none_or(|&count| count < limit);
-        (has_room || self.account_indexes.contains_key(&id))
+        (has_room || self.contains_proposal(id))
             .then_some(())
             .ok_or(AuthorityError::TooManyProposals)
+    }
+
+    pub fn contains_proposal(&self, id: ProposalId) -> bool {
+        self.account_indexes.contains_key(&id)
     }
 
     /// Returns `false` if the proposal was executed before.

@@ -311,6 +311,7 @@ pub(super) fn read_clearance(ledger: &Ledger, Reader { account, key }: Reader) -
     match ledger.get_read_access(&account, &key) {
         Some(roles) if roles.auditor => Clearance::Auditor,
         Some(_) => Clearance::Account(account),
+        None if ledger.has_account_key(&account, &key) => Clearance::WriteOnly,
         None => Clearance::Anonymous,
     }
 }
