@@ -1,25 +1,23 @@
 """Open bugs. Only `pytest.fail` is an expected failure, so a failed assertion fails the run."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from dalton_ledger import (
-    AccessError,
     Client,
     Committed,
     Expired,
-    Scopes,
     Transaction,
     UnavailableError,
 )
 from dalton_ledger.operations import AnnounceAuction, SubmitBid, Transfer
 
-from .cluster import DAY_MS, Cluster, start_cluster, wait_until
-from .proxy import ACCOUNT_PAGE, Request, connect_through_proxies
-from .readers import add_key, connect_reader, wait_for_archives
-from .test_commands import run_process
+from .cluster import Cluster, start_cluster, wait_until
+from .proxy import Request, connect_through_proxies
+from .readers import connect_reader, prune_history, settle_auction, wait_for_archives
 from .test_private_reads import connect_through_buffering_proxy
 
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
@@ -49,56 +47,24 @@ def test_many_expired_transactions_share_one_scan(tmp_path: Path) -> None:
         assert count_expiry_requests(idle_cluster, 5000) < 5000
 
 
+def test_scan_of_large_blocks_yields_to_lookups(tmp_path: Path) -> None:
+    with (
+        start_cluster(tmp_path) as cluster,
+        Client(cluster.genesis, cluster.endpoints, key=cluster.bob, timeout_s=120) as client,
+    ):
+        for _ in range(8):
+            transfers = [Transfer(cluster.alice.account, 1)] * 5000
+            client.submit_transactions(client.sign_transactions(cluster.bob, transfers))
+        end_ms = client.get_time_ms()
+        wait_until(lambda: client.get_time_ms() > end_ms + 10_000)
+        assert count_expiry_requests(cluster, 2000) > 2000
+
+
 @expect_failure(reason="a statement of expiry covers one id")
 def test_known_issue_each_expired_transaction_needs_its_own_requests(cluster: Cluster) -> None:
     """A scan of the blocks would be larger, as it is for any list on a busy chain."""
     if (request_count := count_expiry_requests(cluster, 100)) > 100:
         pytest.fail(f"100 expired transactions need {request_count} requests")
-
-
-@expect_failure(reason="a page of the archives ends where the shortest one does")
-def test_known_issue_lying_archive_throttles_a_statement(tmp_path: Path) -> None:
-    page_count, max_page_count = 0, 200
-
-    def send_short_page(request: Request) -> Iterable[bytes]:
-        """The page is empty, and ends one position after its start."""
-        nonlocal page_count
-        if request.kind != "statement" or page_count == max_page_count:
-            return request.forward()
-        page_count += 1
-        time_ms, skipped_count = request.content[33:41], request.content[41:45]
-        cursor = time_ms + (int.from_bytes(skipped_count, "little") + 1).to_bytes(4, "little")
-        return request.create_reply(ACCOUNT_PAGE + bytes(4) + cursor + b"\0")
-
-    with start_cluster(tmp_path, "--archives", 2) as cluster:
-        *honest, lying = cluster.endpoints
-        with connect_reader(cluster, cluster.alice, send_short_page, [lying], honest) as reader:
-            transfer = reader.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
-            wait_for_archives(cluster, transfer.height)
-
-            def read_statement() -> bool:
-                assert len(reader.get_statement(cluster.alice.account, 0).lines) == 1
-                return page_count > 0
-
-            wait_until(read_statement)
-    if page_count == max_page_count:
-        pytest.fail(f"the statement waits for {page_count} empty pages of one archive")
-
-
-@expect_failure(reason="a proposal holds only the sealed payload of a bid")
-def test_known_issue_approver_cannot_see_the_amount_of_a_bid(
-    cluster: Cluster, client: Client, tmp_path: Path
-) -> None:
-    auction_id = cluster.create_auction(client, DAY_MS // 4).hex()
-    options = "--amount=12300.00", "--rate=4%", "--key", cluster.directory / "alice.key"
-    for arguments in (
-        ("auction", "bid", "--auction", auction_id, *options, "--propose=bid", "--timeout=120s"),
-        ("transaction", "approve", "bid"),
-    ):
-        process = run_process(cluster, tmp_path, *arguments)
-        assert process.returncode == 0, process
-    if "12,300.00" not in process.stdout:
-        pytest.fail("`transaction approve` does not show the amount")
 
 
 @expect_failure(reason="an endless stream is one response")
@@ -111,23 +77,6 @@ def test_known_issue_account_stream_stalls_behind_a_buffering_proxy(
             next(reader.stream_account(cluster.alice.account, transfer.time_ms))
         except UnavailableError as error:
             pytest.fail(f"the stream delivers nothing: {error}")
-
-
-@expect_failure(reason="a node cannot tell a key without the scope from one that was removed")
-def test_known_issue_key_without_read_scope_is_denied_public_events(
-    cluster: Cluster, client: Client
-) -> None:
-    key = add_key(cluster, client, cluster.alice, Scopes(daily_transfer_limit_cents=1))
-    auction_id = cluster.create_auction(client, DAY_MS // 8)
-    client.cancel_auction(cluster.operator, auction_id)
-    height = client.wait_for_result(auction_id).certificate.block.header.height
-    with connect_reader(cluster, None, Request.forward) as reader:
-        assert next(reader.stream_blocks(height)).events
-    with connect_reader(cluster, key, Request.forward) as reader:
-        try:
-            next(reader.stream_blocks(height))
-        except AccessError as error:
-            pytest.fail(f"the key gets less than no key does: {error}")
 
 
 @expect_failure(reason="only the state records the auctioneer of an announced auction")
@@ -161,3 +110,25 @@ def test_known_issue_auctioneer_loses_the_book_of_an_old_announced_auction(tmp_p
             client.get_transaction(bid.id)
         except UnavailableError as error:
             pytest.fail(f"the auctioneer cannot read a retained bid: {error}")
+
+
+@expect_failure(reason="no proof shows that a selection of events is complete")
+def test_known_issue_only_running_archive_can_omit_an_event(tmp_path: Path) -> None:
+    def omit_private_events(request: Request) -> Iterable[bytes]:
+        """The archive relays the answer that a client without a key gets."""
+        if request.upstream.validator is None and request.kind == "content":
+            return replace(request, content=request.content[:9] + b"\0", headers={}).forward()
+        return prune_history(request)
+
+    with (
+        start_cluster(tmp_path, "--archives", 1) as cluster,
+        Client(cluster.genesis, cluster.endpoints, key=cluster.alice, timeout_s=120) as client,
+    ):
+        auction_id = settle_auction(client, cluster.operator, [cluster.alice])
+        height = client.wait_for_result(auction_id).certificate.block.header.height
+        wait_for_archives(cluster, height)
+        expected_count = len(next(client.stream_blocks(height)).events)
+        with connect_reader(cluster, cluster.alice, omit_private_events) as reader:
+            event_count = len(next(reader.stream_blocks(height)).events)
+    if event_count < expected_count:
+        pytest.fail(f"the stream has {event_count} of the block's {expected_count} events")

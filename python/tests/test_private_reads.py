@@ -429,3 +429,50 @@ def test_repeated_proposal_for_an_unknown_auction_hides_no_block(
     token = cluster.run_command("token", "--key=operator.key", "--validator=0")["token"]
     path = f"/v1/blocks/{outcome.height}/transactions"
     wait_until(partial(fetch_json, list_validators(cluster)[0], path, token))
+
+
+@pytest.mark.parametrize("is_last", [False, True])
+def test_lying_archive_does_not_throttle_a_statement(tmp_path: Path, is_last: bool) -> None:
+    page_count, max_page_count = 0, 200
+
+    def send_short_page(request: Request) -> Iterable[bytes]:
+        """The page is empty, and ends one position after its start."""
+        nonlocal page_count
+        if request.kind != "statement" or page_count == max_page_count:
+            return request.forward()
+        page_count += 1
+        time_ms, skipped_count = request.content[33:41], request.content[41:45]
+        cursor = time_ms + (int.from_bytes(skipped_count, "little") + 1).to_bytes(4, "little")
+        return request.create_reply(ACCOUNT_PAGE + bytes(4) + cursor + bytes([is_last]))
+
+    with start_cluster(tmp_path, "--archives", 2) as cluster:
+        *honest, lying = cluster.endpoints
+        with connect_reader(cluster, cluster.alice, send_short_page, [lying], honest) as reader:
+            transfer = reader.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
+            wait_for_archives(cluster, transfer.height)
+
+            def read_statement() -> bool:
+                assert len(reader.get_statement(cluster.alice.account, 0).lines) == 1
+                return page_count > 0
+
+            wait_until(read_statement)
+    assert page_count < max_page_count
+
+
+def test_key_without_read_scope_gets_public_events_until_it_is_removed(
+    cluster: Cluster, client: Client
+) -> None:
+    key = add_key(cluster, client, cluster.alice, Scopes(daily_transfer_limit_cents=1))
+    auction_id = settle_auction(client, cluster.operator, [cluster.alice])
+    height = client.wait_for_result(auction_id).certificate.block.header.height
+    with connect_reader(cluster, None, Request.forward) as reader:
+        expected = next(reader.stream_blocks(height)).events
+    with connect_reader(cluster, cluster.alice, Request.forward) as reader:
+        assert len(next(reader.stream_blocks(height)).events) > len(expected) > 0
+    with connect_reader(cluster, key, Request.forward) as reader:
+        events = next(reader.stream_blocks(height)).events
+        assert [it.value for it in events] == [it.value for it in expected]
+        removal = client.execute_operation(cluster.alice, RemoveKey(key.public_key))
+        wait_for_validators(cluster, removal.height)
+        with pytest.raises(AccessError):
+            next(reader.stream_blocks(height))

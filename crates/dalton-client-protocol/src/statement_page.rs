@@ -13,6 +13,8 @@ use dalton_types::{
 use crate::CommittedTransaction;
 
 pub const MAX_STATEMENT_ENTRIES_PER_PAGE: u32 = 8192;
+/// An archive's page has an entry, is its last, or covers at least this much block time.
+pub const MIN_EMPTY_PAGE_SPAN_MS: u64 = 900_000;
 /// A page ends with the entry that reaches about this size.
 const PAGE_BYTES: usize = 4 << 20;
 /// An account's stream that has had no page for this long gets an empty one.
@@ -254,6 +256,10 @@ impl PageBuilder {
     /// Returns about the size of the page's encoding.
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
     pub fn has_overflowed(&self) -> bool {

@@ -136,7 +136,8 @@ impl Follower {
     }
 
     /// Reads what the archives hold. `coverage` applies to the first page, because validators may
-    /// hold the next. Returns why it has stopped, unless an archive that may hold more has failed.
+    /// hold the next. Returns why it has stopped, unless it has advanced to the end of an archive, or
+    /// one that may hold more has failed.
     async fn follow_archives(&mut self, mut coverage: Coverage) -> Option<LookupError> {
         let validators = self.validators.clone();
         while self.cursor < self.end {
@@ -144,8 +145,12 @@ impl Follower {
                 .look_up_page(self.account, self.cursor, self.end.time_ms, coverage)
                 .await?
             {
-                Ok(page) if page.next > self.cursor => {
-                    self.deliver_page(page.entries, page.next).await
+                Ok((page, is_archive_end)) if page.next > self.cursor => {
+                    self.deliver_page(page.entries, page.next).await;
+                    // A lying archive could move its end by one position for each request.
+                    if is_archive_end {
+                        return None;
+                    }
                 }
                 result => return result.err().or(Some(LookupError::NotRetained)),
             }

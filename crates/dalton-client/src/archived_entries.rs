@@ -9,7 +9,8 @@ use crate::archives::ArchiveAnswer;
 use crate::entry_merger::EntryMerger;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
-    MAX_STATEMENT_ENTRIES_PER_PAGE, Query, Reply, StatementCursor, StatementPage,
+    MAX_STATEMENT_ENTRIES_PER_PAGE, MIN_EMPTY_PAGE_SPAN_MS, Query, Reply, StatementCursor,
+    StatementPage,
 };
 use crate::validators::Validators;
 use crate::verifier::require_condition;
@@ -37,24 +38,25 @@ impl Client {
         end_ms: Timestamp,
     ) -> Result<StatementPage, LookupError> {
         let validators = &self.0.validators;
-        self.retry_lookup(|| validators.look_up_page(account, start, end_ms, Coverage::AnyArchive))
-            .await
+        let look_up_page = || validators.look_up_page(account, start, end_ms, Coverage::AnyArchive);
+        Ok(self.retry_lookup(look_up_page).await?.0)
     }
 }
 
 impl Validators {
-    /// The page ends where the first archive's does.
+    /// The page ends where the first archive's does. With [`Coverage::AnyArchive`], it passes the
+    /// end of an archive's blocks. Also returns whether it ends at such an end.
     pub(crate) async fn look_up_page(
         self: &Arc<Self>,
         account: PublicKey,
         start: StatementCursor,
         end_ms: Timestamp,
         coverage: Coverage,
-    ) -> Attempt<StatementPage> {
+    ) -> Attempt<(StatementPage, bool)> {
         let responsive = self.list_responsive_archives().await?;
         let attempt = self.merge_pages(&responsive, account, start, end_ms, coverage).await;
         if coverage == Coverage::EveryArchive
-            || matches!(&attempt, Some(Ok(page)) if page.next > start)
+            || matches!(&attempt, Some(Ok((page, _))) if page.next > start)
         {
             return attempt;
         }
@@ -71,12 +73,14 @@ impl Validators {
         start: StatementCursor,
         end_ms: Timestamp,
         coverage: Coverage,
-    ) -> Attempt<StatementPage> {
+    ) -> Attempt<(StatementPage, bool)> {
         let max_entry_count = MAX_STATEMENT_ENTRIES_PER_PAGE;
         let query = Query::AccountStatement { account, start, end_ms, max_entry_count };
         let extract_page = |reply| {
             let Reply::AccountStatement(page) = reply else { return Err(UNEXPECTED_REPLY) };
-            require_condition(page.is_last || page.next > start, "the page does not advance")?;
+            let span_ms = page.next.time_ms.get_ms_since(start.time_ms);
+            let is_advancing = !page.entries.is_empty() || span_ms >= MIN_EMPTY_PAGE_SPAN_MS;
+            require_condition(page.is_last || is_advancing, "the page is empty and too short")?;
             Ok(Some(page))
         };
         let answers =
@@ -101,14 +105,16 @@ impl Validators {
                 ArchiveAnswer::Unknown => has_failure = true,
             }
         }
-        let is_required = |&end: &_| end > start || coverage == Coverage::EveryArchive;
-        let next = page_ends.iter().map(|&(end, _)| end).filter(is_required).min().unwrap_or(start);
+        let is_required =
+            |&&(_, is_last): &&(_, bool)| !is_last || coverage == Coverage::EveryArchive;
+        let next = page_ends.iter().filter(is_required).min().or(page_ends.iter().max());
+        let (next, is_archive_end) = next.copied().unwrap_or((start, true));
         // Archives that end at or before `start` say nothing about the blocks after it.
         if has_failure && (page_ends.is_empty() || next == start && start.time_ms < end_ms) {
             return None;
         }
         let is_last = page_ends.iter().all(|&(end, is_last)| is_last && end <= next);
         let page = StatementPage { entries: merger.take_entries_before(next), next, is_last };
-        Some(if page_ends.is_empty() { Err(error) } else { Ok(page) })
+        Some(if page_ends.is_empty() { Err(error) } else { Ok((page, is_archive_end)) })
     }
 }

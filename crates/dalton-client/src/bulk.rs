@@ -146,7 +146,9 @@ impl BulkSubmission<'_> {
             let mut results = lock_mutex(&self.results);
             indexes[&id].iter().for_each(|&index| results[index] = Some(Ok(outcome.clone())));
         };
-        self.client.get_validators().scan_blocks(&mut ids, report_outcome).await;
+        // The scanned blocks can be far larger than the new one.
+        let max_bytes = self.estimate_lookup_bytes(ids.len()) as usize;
+        self.client.get_validators().scan_blocks_within(max_bytes, &mut ids, report_outcome).await;
         let results = lock_mutex(&self.results);
         queue.retain(|&(index, _)| results[index].is_none());
         queue
@@ -170,8 +172,12 @@ impl BulkSubmission<'_> {
         let block_count = (span_ms + MAX_EXPIRY_MS) / context.parameters.block_interval_ms;
         let entry_bytes = header.transaction_count as usize * size_of::<BlockEntry>();
         let scan_bytes = block_count * (get_encoded_size(&block) + entry_bytes) as u64;
-        let witness_count = context.validators.get_count().div_ceil(3) as u64;
-        (scan_bytes < ids.len() as u64 * witness_count * LOOKUP_BYTES).then_some(ids)
+        (scan_bytes < self.estimate_lookup_bytes(ids.len())).then_some(ids)
+    }
+
+    fn estimate_lookup_bytes(&self, id_count: usize) -> u64 {
+        let validator_count = self.client.get_validators().get_context().validators.get_count();
+        (id_count * validator_count.div_ceil(3)) as u64 * LOOKUP_BYTES
     }
 
     /// Returns the transactions that remain undecided. Lookups start in groups, so that over HTTP

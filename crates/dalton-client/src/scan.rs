@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use dalton_types::{
     CERTIFICATE_VERSION, Digest, InclusionProof, MAX_EXPIRY_MS, MerkleTree, Timestamp,
-    TransactionCertificate, TransactionId,
+    TransactionCertificate, TransactionId, get_encoded_size,
 };
 use futures_util::{StreamExt, stream};
 
@@ -142,6 +142,16 @@ impl Validators {
     pub async fn scan_blocks(
         self: &Arc<Self>,
         undecided: &mut BTreeSet<TransactionId>,
+        report_outcome: impl FnMut(TransactionId, Outcome),
+    ) -> Attempt<()> {
+        self.scan_blocks_within(usize::MAX, undecided, report_outcome).await
+    }
+
+    /// Acts as [`Self::scan_blocks`], but returns `None` once it has read `max_bytes`.
+    pub async fn scan_blocks_within(
+        self: &Arc<Self>,
+        mut max_bytes: usize,
+        undecided: &mut BTreeSet<TransactionId>,
         mut report_outcome: impl FnMut(TransactionId, Outcome),
     ) -> Attempt<()> {
         let (scans, _turn) = (&self.scans, self.scans.turn.lock().await);
@@ -177,6 +187,7 @@ impl Validators {
                     scans.save_position(id, progress.time_ms);
                     report_outcome(id, Outcome::Expired);
                 }
+                max_bytes = max_bytes.checked_sub(get_encoded_size(&block))?;
             }
         }
         Some(Ok(()))

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_archive::{Archive, ArchiveError};
-use dalton_client_protocol::{PageBuilder, StatementCursor, StatementPage, iter_block_items};
+use dalton_client_protocol::{
+    MIN_EMPTY_PAGE_SPAN_MS, PageBuilder, StatementCursor, StatementPage, iter_block_items,
+};
 use dalton_ledger::Ledger;
 use dalton_types::{BookedBalance, ChainContext, Genesis, Height, PublicKey, Timestamp};
 use futures_util::TryStreamExt;
@@ -17,7 +19,7 @@ use tokio::sync::Mutex;
 
 use super::server::count_block_memory;
 
-/// A page ends after this many windows.
+/// A page ends after this many windows, or after [`MIN_EMPTY_PAGE_SPAN_MS`] if that is later.
 const PAGE_WINDOW_COUNT: u64 = 256;
 /// A page or a sum ends with the block at which this time is up.
 const READ_DURATION: Duration = Duration::from_secs(2);
@@ -57,14 +59,16 @@ impl Statements {
         let end_ms = archive.limit_to_proven_end(end_ms).await?;
         let first_window =
             archive.get_window_number(start.time_ms).max(archive.list_all_windows().start);
-        let mut page_end_ms =
-            archive.get_window_start(first_window.saturating_add(PAGE_WINDOW_COUNT)).min(end_ms);
+        let mut page_end_ms = archive
+            .get_window_start(first_window.saturating_add(PAGE_WINDOW_COUNT))
+            .max(start.time_ms.add_ms(MIN_EMPTY_PAGE_SPAN_MS))
+            .min(end_ms);
         let mut blocks =
             count_block_memory(archive.stream_account_blocks(account, start.time_ms..page_end_ms)?);
         let mut page = PageBuilder::new(start, max_entry_count);
         while let Some(block) = blocks.try_next().await? {
             page.add_block(&block, account);
-            if page.has_overflowed() || started_at.elapsed() > READ_DURATION {
+            if page.has_overflowed() || !page.is_empty() && started_at.elapsed() > READ_DURATION {
                 page_end_ms = block.record.header.time_ms.add_ms(1);
                 break;
             }
