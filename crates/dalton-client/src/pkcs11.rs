@@ -3,9 +3,9 @@
 //! A key is three objects with one label: an Ed25519 key pair, and an HMAC key from which the module
 //! derives each auction's sealing secret. Neither secret key leaves the module.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Mutex, PoisonError, RwLock};
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error, RvError};
@@ -32,8 +32,12 @@ const ED25519_PARAMETERS: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 /// By serial number and label, the hash of the PIN of this process's last login to each token.
 static ACCEPTED_PINS: Mutex<BTreeMap<(String, String), Digest>> = Mutex::new(BTreeMap::new());
 
-/// PKCS #11 forbids concurrent calls of `C_Initialize`.
-static INITIALIZATION_LOCK: Mutex<()> = Mutex::new(());
+/// The paths of the modules that this crate has initialized. PKCS #11 forbids concurrent calls of
+/// `C_Initialize`.
+static INITIALIZED_MODULES: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+/// Held for reading during the calls of any module, which `C_Finalize` must not overlap.
+static FINALIZATION_LOCK: RwLock<()> = RwLock::new(());
 
 /// No variant quotes the URI or the PIN.
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +80,7 @@ struct KeyState {
 /// What a URI names.
 struct Location {
     module: Pkcs11,
+    module_path: String,
     token_label: String,
     label: String,
     /// `None` once the token has rejected it, because further attempts would lock the token.
@@ -101,18 +106,54 @@ impl Location {
                 .map_err(Pkcs11Error::UnreadablePin)?,
             Err(_) => read_variable("DALTON_PKCS11_PIN")?,
         });
-        Ok(Self { module: Pkcs11::new(module_path)?, token_label, label, pin: Some(pin) })
+        Ok(Self {
+            module: Pkcs11::new(&module_path)?,
+            module_path,
+            token_label,
+            label,
+            pin: Some(pin),
+        })
+    }
+
+    /// Calls `operation`, and again after `C_Finalize` if the token seems broken or absent: a module
+    /// can keep such a state. It spares a module that is in use, or that another library initialized.
+    fn run_with_reset<T>(
+        &mut self,
+        mut operation: impl FnMut(&mut Self) -> Result<T, Pkcs11Error>,
+    ) -> Result<T, Pkcs11Error> {
+        let mut run_operation = |location: &mut Self| {
+            let _guard = FINALIZATION_LOCK.read();
+            operation(location)
+        };
+        let result = run_operation(self);
+        let is_token_broken = matches!(
+            result,
+            Err(Pkcs11Error::Module(Error::Pkcs11(RvError::GeneralError, _))
+                | Pkcs11Error::WrongCount { kind: "tokens", count: 0, .. })
+        );
+        if is_token_broken
+            && let Ok(guard) = FINALIZATION_LOCK.try_write()
+            && lock_mutex(&INITIALIZED_MODULES).remove(&self.module_path)
+        {
+            self.module.clone().finalize()?;
+            drop(guard);
+            return run_operation(self);
+        }
+        result
     }
 
     fn open_session(&mut self, is_writable: bool) -> Result<LabelledObjects, Pkcs11Error> {
         let module = &self.module;
         let arguments = CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK);
-        let guard = lock_mutex(&INITIALIZATION_LOCK);
+        let mut initialized_modules = lock_mutex(&INITIALIZED_MODULES);
         match module.initialize(arguments) {
             Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-            result => result?,
+            result => {
+                result?;
+                initialized_modules.insert(self.module_path.clone());
+            }
         }
-        drop(guard);
+        drop(initialized_modules);
         let mut slots = module.get_slots_with_initialized_token()?;
         slots.retain(|&slot| {
             module.get_token_info(slot).is_ok_and(|token| token.label() == self.token_label)
@@ -224,14 +265,17 @@ impl Pkcs11Key {
     /// `uri` follows RFC 7512.
     pub fn open(uri: &str) -> Result<Self, Pkcs11Error> {
         let mut location = Location::from_uri(uri)?;
-        let objects = location.open_session(false)?;
-        let key_pair = objects.find_key_pair()?;
+        let (key_pair, objects) = location.run_with_reset(|location| {
+            let objects = location.open_session(false)?;
+            Ok((objects.find_key_pair()?, objects))
+        })?;
         Ok(Self::new(location, objects, key_pair))
     }
 
     /// Creates the objects in the token, which must have none with the label. A failure leaves none.
     pub fn generate(uri: &str) -> Result<Self, Pkcs11Error> {
         let mut location = Location::from_uri(uri)?;
+        let _guard = FINALIZATION_LOCK.read();
         let objects = location.open_session(true)?;
         if let count @ 1.. = objects.session.find_objects(&[objects.get_label_attribute()])?.len() {
             return Err(Pkcs11Error::WrongCount {
@@ -265,12 +309,15 @@ impl Pkcs11Key {
         operation: impl Fn(&LabelledObjects, ObjectHandle) -> Result<T, Pkcs11Error>,
     ) -> io::Result<T> {
         let KeyState { location, session } = &mut *lock_mutex(&self.state);
-        if let Some(Ok(output)) = session.as_ref().map(|(objects, key)| operation(objects, *key)) {
-            return Ok(output);
-        }
-        // The new session can get the handle of the old one, so that is closed first.
-        *session = None;
-        let result = location.open_session(false).and_then(|objects| {
+        let result = location.run_with_reset(|location| {
+            if let Some(Ok(output)) =
+                session.as_ref().map(|(objects, key)| operation(objects, *key))
+            {
+                return Ok(output);
+            }
+            // The new session can get the handle of the old one, so that is closed first.
+            *session = None;
+            let objects = location.open_session(false)?;
             let (private_key, public_key) = objects.find_key_pair()?;
             if public_key != self.public_key {
                 return Err(Pkcs11Error::InvalidKeyPair);
@@ -278,6 +325,13 @@ impl Pkcs11Key {
             operation(&session.insert((objects, private_key)).0, private_key)
         });
         result.map_err(io::Error::other)
+    }
+}
+
+impl Drop for Pkcs11Key {
+    fn drop(&mut self) {
+        let _guard = FINALIZATION_LOCK.read();
+        self.state.get_mut().unwrap_or_else(PoisonError::into_inner).session = None;
     }
 }
 
