@@ -1,6 +1,7 @@
 //! Checking and sealing bids.
 
 use dalton_auction::{FinalBid, clear_bids};
+use dalton_client::approvals::{BidDisclosure, OperationFile};
 use dalton_sealing::SealingError;
 use dalton_types::{AuctionId, BidContent, BidderLimits, ChainId, SealingKey};
 use pyo3::exceptions::PyOSError;
@@ -15,6 +16,18 @@ pub fn list_bid_statuses(terms: &str, contents: &str) -> PyResult<String> {
     let create_bid = |content| FinalBid { bidder_index: 0, content: Some(content) };
     let bids = Vec::from_iter(parse_json::<Vec<BidContent>>(contents)?.into_iter().map(create_bid));
     Ok(format_json(clear_bids(&parse_json(terms)?, &bids, &[BidderLimits::default()]).statuses))
+}
+
+#[pyfunction]
+pub fn open_proposed_bid(file: &str) -> PyResult<String> {
+    Ok(format_json(parse_json::<OperationFile>(file)?.open_bid().map_err(to_format_error)?))
+}
+
+fn convert_error(error: SealingError) -> PyErr {
+    match error {
+        SealingError::SecretUnavailable(_) => PyOSError::new_err(error.to_string()),
+        SealingError::InvalidSealingKey(_) => to_format_error(error),
+    }
 }
 
 #[pyclass(frozen)]
@@ -39,10 +52,26 @@ impl BidSealer {
                 &SealingKey(sealing_key),
             )
         });
-        sealer.map(Self).map_err(|error| match error {
-            SealingError::SecretUnavailable(_) => PyOSError::new_err(error.to_string()),
-            SealingError::InvalidSealingKey(_) => to_format_error(error),
-        })
+        sealer.map(Self).map_err(convert_error)
+    }
+
+    /// Also returns the disclosure for the proposals' files.
+    #[staticmethod]
+    fn for_proposals(
+        python: Python<'_>,
+        key: &crate::keys::SigningKey,
+        chain_id: [u8; 32],
+        auction_id: [u8; 32],
+        sealing_key: [u8; 48],
+    ) -> PyResult<(Self, String)> {
+        let (chain_id, auction_id) = (ChainId(chain_id), AuctionId(auction_id));
+        let create_sealer = || {
+            let disclosure =
+                BidDisclosure::derive(&key.0, chain_id, auction_id, SealingKey(sealing_key))?;
+            let sealer = disclosure.create_sealer(key.0.account, chain_id, auction_id)?;
+            Ok((Self(sealer), format_json(disclosure)))
+        };
+        python.detach(create_sealer).map_err(convert_error)
     }
 
     fn seal_bid(&self, bid_id: u32, version: u32, plaintext: [u8; 32]) -> PyResult<Vec<u8>> {

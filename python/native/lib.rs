@@ -17,7 +17,7 @@ mod _native {
     #[pymodule_export]
     use crate::account_stream::AccountStream;
     #[pymodule_export]
-    use crate::bids::{BidSealer, list_bid_statuses};
+    use crate::bids::{BidSealer, list_bid_statuses, open_proposed_bid};
     #[pymodule_export]
     use crate::client::{Client, EventStream, redact_address};
     #[pymodule_export]

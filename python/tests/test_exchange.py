@@ -18,6 +18,7 @@ from dalton_ledger.auctions import Voided
 
 from .cluster import (
     BID,
+    DALTON,
     DAY_MS,
     Cluster,
     create_terms,
@@ -70,6 +71,60 @@ def test_hardware_key_reports_a_failure_and_works_again_with_its_module(
     finally:
         config_file.write_text(config)
     sign_and_verify_transfer(hsm_key)
+
+
+def test_hardware_keys_work_again_after_an_outage_of_their_storage(hsm_key: PrivateKey) -> None:
+    directory = Path(os.environ["SOFTHSM2_CONF"]).with_suffix("")
+    other_key = PrivateKey.open_pkcs11(HSM_URI)
+    moved = directory.rename(directory.with_suffix(".absent"))
+    try:
+        with pytest.raises(OSError, match="PKCS #11"):
+            sign_and_verify_transfer(hsm_key)
+    finally:
+        moved.rename(directory)
+    for key in hsm_key, other_key, hsm_key, PrivateKey.open_pkcs11(HSM_URI):
+        sign_and_verify_transfer(key)
+
+
+# Forwards to SoftHSM. Each C_SignInit after that of the key's opening reports itself and blocks.
+BLOCKING_MODULE_SOURCE = """
+#include <dlfcn.h>
+#include <unistd.h>
+typedef unsigned long (*Function)();
+static struct FunctionList { unsigned char version[2]; Function functions[68]; } list, *original;
+static int call_count;
+static unsigned long init_signature(unsigned long session, void *mechanism, unsigned long key) {
+    char byte;
+    if (call_count++ && write(2, "blocked\\n", 8)) read(0, &byte, 1);
+    return original->functions[42](session, mechanism, key);
+}
+unsigned long C_GetFunctionList(struct FunctionList **result) {
+    void *module = dlopen("/usr/lib/softhsm/libsofthsm2.so", RTLD_NOW);
+    ((unsigned long (*)(void *))dlsym(module, "C_GetFunctionList"))(&original);
+    list = *original;
+    list.functions[42] = (Function)init_signature;
+    *result = &list;
+    return 0;
+}
+"""
+
+
+@pytest.mark.usefixtures("hsm_key")
+def test_signal_ends_a_command_whose_hardware_key_blocks(cluster: Cluster, tmp_path: Path) -> None:
+    module = tmp_path / "module.so"
+    compiler = ["cc", "-std=gnu17", "-shared", "-fPIC", "-xc", "-o", str(module), "-"]
+    subprocess.run(compiler, input=BLOCKING_MODULE_SOURCE, text=True, check=True)
+    options = f"--key={HSM_URI.rpartition('=')[0]}={module}", f"--genesis={cluster.genesis_file}"
+    with subprocess.Popen(
+        [DALTON, "transfer", "--to=bob.key", "--amount=1.00", "--timeout=120s", *options],
+        cwd=cluster.directory,
+        stdin=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    ) as process:
+        assert process.stderr is not None
+        assert b"blocked\n" in iter(process.stderr.readline, b"")
+        process.terminate()
+        assert process.wait(timeout=60) == 130
 
 
 def test_open_hardware_key_admits_no_wrong_pin(

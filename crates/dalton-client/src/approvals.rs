@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
+use dalton_sealing::{BidSealer, SealedBid, SealingError, derive_proposal_seed, is_sealed_payload};
 use dalton_types::{
-    ChainContext, Domain, KeySignature, OperationProposal, PublicKey, Refusal, SignatureCheck,
-    Signer,
+    AuctionId, BidContent, BidSigner, ChainContext, ChainId, Digest, Domain, KeySignature,
+    Operation, OperationProposal, PublicKey, Refusal, SealingKey, SignatureCheck, Signer,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,37 @@ pub struct OperationFile {
     pub version: u8,
     pub proposal: OperationProposal,
     pub approvals: Vec<KeySignature>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bid_disclosure: Option<BidDisclosure>,
+}
+
+/// Opens the bids that one key proposes for one account in one auction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BidDisclosure {
+    pub sealing_key: SealingKey,
+    pub seed: Digest,
+}
+
+impl BidDisclosure {
+    pub fn derive(
+        bidder: &dyn BidSigner,
+        chain_id: ChainId,
+        auction_id: AuctionId,
+        sealing_key: SealingKey,
+    ) -> Result<Self, SealingError> {
+        let seed = Digest(derive_proposal_seed(bidder, chain_id, auction_id, &sealing_key)?);
+        Ok(Self { sealing_key, seed })
+    }
+
+    pub fn create_sealer(
+        &self,
+        account: PublicKey,
+        chain_id: ChainId,
+        auction_id: AuctionId,
+    ) -> Result<BidSealer, SealingError> {
+        BidSealer::from_seed(&self.seed.0, account, chain_id, auction_id, &self.sealing_key)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,14 +62,25 @@ pub enum ApprovalError {
     InvalidApproval(PublicKey),
     #[error("the files hold different proposals")]
     DifferentProposals,
+    #[error(
+        "the file has no bid_disclosure that opens its sealed bid, so the amount and rate are \
+         unknown; propose it with `dalton auction bid --propose` or Python's `propose_bid`"
+    )]
+    UndisclosedBid,
 }
 
 impl OperationFile {
     pub fn new(proposal: OperationProposal) -> Self {
-        Self { version: OPERATION_FILE_VERSION, proposal, approvals: Vec::new() }
+        Self {
+            version: OPERATION_FILE_VERSION,
+            proposal,
+            approvals: Vec::new(),
+            bid_disclosure: None,
+        }
     }
 
-    /// Only the owner may read the file, because whoever has enough approvals can submit them.
+    /// Only the owner may read the file, because it discloses a bid, and whoever has enough approvals
+    /// can submit them.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         name_file("proposal", path, || save_json(path, PRIVATE_MODE, self))
     }
@@ -65,7 +108,25 @@ impl OperationFile {
         })
     }
 
+    /// Returns the content of a sealed bid, or `None` for any other operation.
+    pub fn open_bid(&self) -> Result<Option<BidContent>, ApprovalError> {
+        let OperationProposal { chain_id, account, ref operation, .. } = self.proposal;
+        let Operation::Bid { auction_id, bid_id, version, ref payload } = *operation else {
+            return Ok(None);
+        };
+        let open_payload = |disclosure: BidDisclosure| {
+            let sealer = disclosure.create_sealer(account, chain_id, auction_id).ok()?;
+            BidContent::from_plaintext(&sealer.open_bid(SealedBid { bid_id, version, payload })?)
+        };
+        match self.bid_disclosure.and_then(open_payload) {
+            None if is_sealed_payload(payload) => Err(ApprovalError::UndisclosedBid),
+            content => Ok(content),
+        }
+    }
+
+    /// Refuses a sealed bid that [`Self::open_bid`] cannot open.
     pub fn add_approval(&mut self, signer: &dyn Signer) -> std::io::Result<()> {
+        self.open_bid().map_err(std::io::Error::other)?;
         let digest = self.proposal.compute_digest();
         self.insert_approval(KeySignature::try_sign(signer, Domain::Proposal, &digest)?);
         Ok(())

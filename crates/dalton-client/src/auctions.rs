@@ -9,6 +9,7 @@ use dalton_types::{
 };
 use tokio::time::Instant;
 
+use crate::approvals::BidDisclosure;
 use crate::protocol::{AuctionCursor, PAGE_LENGTH, Query, StateAnswer, StateQuery, Statement};
 use crate::{Client, LookupError, StateAtHeight};
 
@@ -36,11 +37,26 @@ pub fn seal_bids(
 ) -> Result<Vec<Operation>, SealingError> {
     let auction_id = auction.summary.id;
     let sealer = BidSealer::new(bidder, chain_id, auction_id, &auction.sealing_key)?;
-    let seal_bid = |&Bid { bid_id, version, content }: &Bid| {
-        let payload = sealer.seal_bid(bid_id, version, &content.to_plaintext());
-        Operation::Bid { auction_id, bid_id, version, payload }
-    };
-    Ok(bids.iter().map(seal_bid).collect())
+    Ok(bids.iter().map(|bid| seal_bid(&sealer, auction_id, bid)).collect())
+}
+
+/// Acts as [`seal_bids`], for proposals. Their files need the disclosure, or no owner approves them.
+pub fn seal_proposed_bids(
+    bidder: &dyn BidSigner,
+    chain_id: ChainId,
+    auction: &SealedAuction,
+    bids: &[Bid],
+) -> Result<(Vec<Operation>, BidDisclosure), SealingError> {
+    let (auction_id, sealing_key) = (auction.summary.id, auction.sealing_key);
+    let disclosure = BidDisclosure::derive(bidder, chain_id, auction_id, sealing_key)?;
+    let sealer = disclosure.create_sealer(bidder.get_account(), chain_id, auction_id)?;
+    Ok((bids.iter().map(|bid| seal_bid(&sealer, auction_id, bid)).collect(), disclosure))
+}
+
+fn seal_bid(sealer: &BidSealer, auction_id: AuctionId, bid: &Bid) -> Operation {
+    let Bid { bid_id, version, content } = *bid;
+    let payload = sealer.seal_bid(bid_id, version, &content.to_plaintext());
+    Operation::Bid { auction_id, bid_id, version, payload }
 }
 
 /// Part of a list in the ledger state, signed by more than `f` stake.

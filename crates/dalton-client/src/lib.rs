@@ -52,7 +52,7 @@ mod verifier;
 
 pub use account_statement::{AccountStatement, StatementRow};
 pub use account_stream::AccountStream;
-pub use auctions::{Bid, Page, SAFE_LEAD, seal_bids};
+pub use auctions::{Bid, Page, SAFE_LEAD, seal_bids, seal_proposed_bids};
 pub use authentication::read_system_time_ms;
 pub use checkpoint_store::CheckpointStore;
 pub use client::Client;

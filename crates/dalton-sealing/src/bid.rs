@@ -59,11 +59,20 @@ impl BidSealer {
         auction_id: AuctionId,
         sealing_key: &SealingKey,
     ) -> Result<Self, SealingError> {
+        let seed = derive_seed(bidder, &encode(&(chain_id, auction_id, sealing_key)))?;
+        Self::from_seed(&seed, bidder.get_account(), chain_id, auction_id, sealing_key)
+    }
+
+    /// Whoever knows `seed` can open the sealer's bids.
+    pub fn from_seed(
+        seed: &[u8; 32],
+        bidder: PublicKey,
+        chain_id: ChainId,
+        auction_id: AuctionId,
+        sealing_key: &SealingKey,
+    ) -> Result<Self, SealingError> {
         let create_error = || SealingError::InvalidSealingKey(*sealing_key);
-        let context = encode(&(chain_id, auction_id, sealing_key));
-        let secret = bidder.derive_sealing_secret(&context)?;
-        let material = Zeroizing::new([&secret[..], &context].concat());
-        let mut rng = ChaCha20Rng::from_seed(blake3::derive_key("dalton/1/bid-key", &material));
+        let mut rng = ChaCha20Rng::from_seed(*seed);
         let bid_key = Zeroizing::new(rng.random::<[u8; 32]>());
         let ciphertext = tle::encrypt::<_, MinPk>(
             &mut rng,
@@ -74,7 +83,7 @@ impl BidSealer {
         Ok(Self {
             chain_id,
             auction_id,
-            bidder: bidder.get_account(),
+            bidder,
             timelocked_key: encode_array(&ciphertext.map_err(|_| create_error())?),
             cipher: XChaCha20Poly1305::new((&*bid_key).into()),
         })
@@ -98,6 +107,32 @@ impl BidSealer {
         let ciphertext = ciphertext.expect("the plaintext is within the cipher's length limit");
         [&self.timelocked_key[..], &nonce, &ciphertext].concat()
     }
+
+    /// Returns the plaintext of a bid of this sealer. The ledger opens it to that, or to a malformed
+    /// bid if the auction has another sealing key: a timelock commits to its bid key.
+    pub fn open_bid(&self, bid: SealedBid<'_>) -> Option<BidPlaintext> {
+        let (_, nonce, msg) = bid.split_payload().filter(|it| it.0 == self.timelocked_key)?;
+        let Self { chain_id, auction_id, ref bidder, .. } = *self;
+        let aad = &encode_binding(chain_id, auction_id, bidder, bid.bid_id, bid.version);
+        self.cipher.decrypt(nonce.into(), Payload { msg, aad }).ok()?.try_into().ok()
+    }
+}
+
+/// Returns a seed for [`BidSealer::from_seed`] that `bidder` can show to its account's owners. It
+/// opens neither the key's direct bids nor those for another account.
+pub fn derive_proposal_seed(
+    bidder: &dyn BidSigner,
+    chain_id: ChainId,
+    auction_id: AuctionId,
+    sealing_key: &SealingKey,
+) -> Result<[u8; 32], SealingError> {
+    Ok(*derive_seed(bidder, &encode(&(chain_id, auction_id, sealing_key, bidder.get_account())))?)
+}
+
+fn derive_seed(bidder: &dyn BidSigner, context: &[u8]) -> std::io::Result<Zeroizing<[u8; 32]>> {
+    let secret = bidder.derive_sealing_secret(context)?;
+    let material = Zeroizing::new([&secret[..], context].concat());
+    Ok(Zeroizing::new(blake3::derive_key("dalton/1/bid-key", &material)))
 }
 
 #[derive(Clone, Copy, Debug)]

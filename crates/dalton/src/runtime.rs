@@ -33,6 +33,28 @@ impl Interrupts {
             value = future => Some(value),
         }
     }
+
+    /// Acts as [`Self::run_until_signal`] for a call that can block, which continues on its own thread
+    /// after a signal. It also returns `None` for a signal that an earlier blocking call has delayed.
+    pub async fn run_blocking<T: Send + 'static>(
+        &mut self,
+        is_blocking: bool,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<Option<T>> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let run_function = move || drop(sender.send(function()));
+        match is_blocking {
+            true => drop(std::thread::Builder::new().spawn(run_function)?),
+            false => run_function(),
+        }
+        let receive_value = async {
+            let value = receiver.await;
+            // The runtime reads pending signals only while no task is ready.
+            tokio::task::yield_now().await;
+            value
+        };
+        Ok(self.run_until_signal(receive_value).await.transpose()?)
+    }
 }
 
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {

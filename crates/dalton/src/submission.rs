@@ -6,14 +6,16 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use dalton_client::approvals::OperationFile;
+use dalton_client::approvals::{BidDisclosure, OperationFile};
 use dalton_client::files::{self, CertificateFile};
 use dalton_client::load_signer;
-use dalton_client::{Client, Fanout, Outcome, SubmitOptions, SubmitResult, UndeterminedCause};
+use dalton_client::{
+    Client, Fanout, Outcome, SubmitOptions, SubmitResult, Undetermined, UndeterminedCause,
+};
 use dalton_types::{
-    AccountSigner, AuctionId, DEFAULT_EXPIRY_MS, MAX_PROPOSAL_LIFETIME_MS, Operation,
-    OperationProposal, PublicKey, Refusal, Timestamp, Transaction, TransactionCertificate,
-    TransactionId, ValidatorIndex,
+    AccountSigner, AuctionId, AuthorityError, DEFAULT_EXPIRY_MS, MAX_PROPOSAL_LIFETIME_MS,
+    Operation, OperationProposal, PublicKey, Refusal, Signer, Timestamp, Transaction,
+    TransactionCertificate, TransactionId, ValidatorIndex,
 };
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -63,6 +65,8 @@ pub struct Session {
     pub client: Client,
     /// Replaces the lookup of the cluster time, from which the expiry counts.
     pub assumed_time_ms: Option<Timestamp>,
+    /// For the files of `--propose`.
+    pub bid_disclosure: Option<BidDisclosure>,
     /// See [`Self::sign_in_advance`].
     signed_transactions: Vec<Transaction>,
     arguments: SubmissionArguments,
@@ -104,6 +108,16 @@ impl Submission {
             }
             Some(Ok(Outcome::Refused(refusal))) => report_refusal(id, &refusal),
             Some(Ok(Outcome::Expired)) => report_expiry(id),
+            Some(Err(Undetermined {
+                cause:
+                    UndeterminedCause::NotAccepted(Refusal::Unauthorized {
+                        cause: cause @ AuthorityError::ProposalAlreadyExecuted,
+                    }),
+                ..
+            })) if proposal.is_some() => Report {
+                status: ExitStatus::TransactionFailed,
+                ..report_uncommitted(id, "proposal_already_executed", &cause.to_string())
+            },
             Some(Err(undetermined)) => {
                 let mut report = report_undetermined(&undetermined.cause.to_string());
                 if let UndeterminedCause::NotAccepted(refusal) = undetermined.cause {
@@ -154,6 +168,7 @@ impl SubmissionArguments {
             key,
             client,
             assumed_time_ms: None,
+            bid_disclosure: None,
             signed_transactions: Vec::new(),
             arguments: self,
             output,
@@ -184,6 +199,10 @@ fn create_reports(submissions: Vec<Submission>, client: &Client) -> impl Iterato
 }
 
 impl Session {
+    pub fn is_proposing(&self) -> bool {
+        self.arguments.propose.is_some()
+    }
+
     pub async fn run_lookup<T>(
         &mut self,
         lookup: impl Future<Output = Result<T, impl Into<anyhow::Error>>>,
@@ -230,7 +249,7 @@ impl Session {
             elements.push(json);
         }
         group.json["transactions"] = json!(elements);
-        if self.arguments.propose.is_some() {
+        if self.is_proposing() {
             let summary = format!("{} operations, of which none is sent", labels.len());
             group.add_field("Proposed", summary, "proposal_count", labels.len());
             return Ok(group);
@@ -246,20 +265,37 @@ impl Session {
     }
 
     /// Signs now what the next submission sends at `send_at_ms`, which must be `operations`.
-    pub fn sign_in_advance(
+    pub async fn sign_in_advance(
         &mut self,
         operations: &[Operation],
         send_at_ms: Timestamp,
     ) -> Result<()> {
-        let expiry_ms = send_at_ms.add_ms(DEFAULT_EXPIRY_MS);
-        let transactions = operations.iter().map(|it| self.sign_operation(expiry_ms, it.clone()));
-        self.signed_transactions = transactions.collect::<Result<_>>()?;
+        let (expiry_ms, mut transactions) = (send_at_ms.add_ms(DEFAULT_EXPIRY_MS), Vec::new());
+        for operation in operations {
+            transactions.push(self.sign_operation(expiry_ms, operation.clone()).await?);
+        }
+        self.signed_transactions = transactions;
         Ok(())
     }
 
-    fn sign_operation(&self, expiry_ms: Timestamp, operation: Operation) -> Result<Transaction> {
-        Transaction::try_create(&self.key, self.client.get_context().chain_id, expiry_ms, operation)
-            .context("nothing was submitted, because signing failed")
+    /// Calls `function` with the key. A signal ends the wait for a hardware key.
+    pub async fn use_key<T: Send + 'static>(
+        &mut self,
+        function: impl FnOnce(AccountSigner) -> T + Send + 'static,
+    ) -> Result<T> {
+        let key = self.key.clone();
+        let value = self.interrupts.run_blocking(key.is_blocking(), || function(key)).await?;
+        value.ok_or_else(|| ExitStatus::Interrupted.create_error("interrupted"))
+    }
+
+    async fn sign_operation(
+        &mut self,
+        expiry_ms: Timestamp,
+        operation: Operation,
+    ) -> Result<Transaction> {
+        let chain_id = self.client.get_context().chain_id;
+        let sign = move |key| Transaction::try_create(&key, chain_id, expiry_ms, operation);
+        self.use_key(sign).await?.context("nothing was submitted, because signing failed")
     }
 
     async fn send_operations(&mut self, operations: Vec<Operation>) -> Result<Vec<Submission>> {
@@ -285,8 +321,10 @@ impl Session {
                 submissions.push(Submission::Proposed(report));
                 continue;
             }
-            let transaction =
-                signed.next().map_or_else(|| self.sign_operation(expiry_ms, operation), Ok)?;
+            let transaction = match signed.next() {
+                Some(transaction) => transaction,
+                None => self.sign_operation(expiry_ms, operation).await?,
+            };
             let path = choose_certificate_path(
                 self.arguments.certificate.as_deref(),
                 transaction.get_id(),
@@ -341,10 +379,11 @@ impl Session {
     }
 
     fn save_proposal(&self, proposal: OperationProposal, path: &Path) -> Result<Report> {
-        let file = OperationFile::new(proposal);
+        let file =
+            OperationFile { bid_disclosure: self.bid_disclosure, ..OperationFile::new(proposal) };
         file.verify(self.client.get_context())?;
+        let mut report = describe_proposal(&file)?;
         file.save(path)?;
-        let mut report = describe_proposal(&file);
         report.add_field("Proposal", path.display(), "proposal_file", format_path(path));
         report.text +=
             "\nNothing is signed or sent. Next: each owner runs `dalton transaction approve`";

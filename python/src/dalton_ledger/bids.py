@@ -6,10 +6,11 @@ from dataclasses import dataclass
 
 from . import _native
 from .auctions import AuctionTerms, BidContent, BidStatus, ClearingTerms, SealedAuction
-from .codec import I32, U32, U64, check_value, format_json
+from .codec import I32, U32, U64, check_value, format_json, parse_json
 from .crypto import PrivateKey
 from .errors import FormatError
 from .operations import SubmitBid
+from .proposals import BidDisclosure
 
 # A withdrawal needs a greater version than its bid.
 MAX_BID_VERSION = 2**32 - 2
@@ -88,3 +89,17 @@ def seal_bids(
         payload = sealer.seal_content(bid.bid_id, bid.version, bid.amount_cents, bid.rate_ppm)
         operations.append(SubmitBid(auction_id, bid.bid_id, bid.version, payload))
     return operations
+
+
+def seal_proposed_bid(
+    key: PrivateKey, chain_id: bytes, auction: SealedAuction, bid: Bid
+) -> tuple[SubmitBid, BidDisclosure]:
+    """Acts as `seal_bids`, with another secret, which the account's owners may learn."""
+    check_bids(auction.terms, [bid])
+    auction_id = auction.summary.id
+    sealer, disclosure = _native.BidSealer.for_proposals(
+        key._key, chain_id, auction_id, auction.sealing_key
+    )
+    payload = sealer.seal_content(bid.bid_id, bid.version, bid.amount_cents, bid.rate_ppm)
+    operation = SubmitBid(auction_id, bid.bid_id, bid.version, payload)
+    return operation, parse_json(BidDisclosure, disclosure)

@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping
+from dataclasses import replace
 from functools import partial, wraps
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
@@ -18,7 +19,7 @@ from . import _native
 from .accounts import AccountProfile, MoneySupply
 from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction
 from .bid_registry import BidRegistry
-from .bids import Bid, OpenBid, seal_bids
+from .bids import Bid, OpenBid, seal_bids, seal_proposed_bid
 from .certificates import EventCertificate, EventProof, TransactionCertificate
 from .chain import Account, CertifiedHeader, ConfigurationProof, Genesis, UpgradeState
 from .codec import U16, U64, Bytes32, Bytes40, check_value, format_json, from_json, to_json
@@ -268,6 +269,21 @@ class Client:
         nonce, expiry_ms = secrets.token_bytes(16), self._estimate_time_ms() + lifetime_ms
         proposal = OperationProposal(self.verifier.chain_id, account, nonce, expiry_ms, operation)
         return OperationFile(check_value(proposal, OperationProposal))
+
+    @share_deadline
+    def propose_bid(
+        self,
+        key: PrivateKey,
+        auction_id: bytes,
+        bid: Bid,
+        *,
+        lifetime_ms: int = MAX_PROPOSAL_LIFETIME_MS,
+    ) -> OperationFile:
+        """Acts as `propose_operation`. Whoever has the file can read the amount and the rate."""
+        auction = self._find_terms(auction_id)
+        operation, disclosure = seal_proposed_bid(key, self.verifier.chain_id, auction, bid)
+        file = self.propose_operation(key.account, operation, lifetime_ms=lifetime_ms)
+        return replace(file, bid_disclosure=disclosure)
 
     @share_deadline
     def execute_proposal(self, file: OperationFile, *other_files: OperationFile) -> Committed:

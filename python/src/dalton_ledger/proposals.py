@@ -1,10 +1,12 @@
 """Operations that an account's owners approve one by one, over up to a day."""
 
-from dataclasses import dataclass
+import json
+from dataclasses import dataclass, field
 from typing import Self
 
 from . import _native
-from .codec import U8, U64, Bytes16, Bytes32, Bytes64, format_json, parse_json
+from .auctions import BidContent
+from .codec import U8, U64, Bytes16, Bytes32, Bytes48, Bytes64, format_json, from_json, parse_json
 from .crypto import PrivateKey
 from .files import FilePath, load_file
 from .operations import Operation
@@ -26,12 +28,21 @@ class KeySignature:
 
 
 @dataclass(frozen=True)
+class BidDisclosure:
+    """Opens the bids that one key proposes for one account in one auction."""
+
+    sealing_key: Bytes48
+    seed: Bytes32 = field(repr=False)
+
+
+@dataclass(frozen=True)
 class OperationFile:
     """A proposal and its approvals so far, as `dalton transaction approve` stores them."""
 
     proposal: OperationProposal
     approvals: tuple[KeySignature, ...] = ()
     version: U8 = 1
+    bid_disclosure: BidDisclosure | None = None
 
     @classmethod
     def load(cls, path: FilePath) -> Self:
@@ -40,6 +51,12 @@ class OperationFile:
     def save(self, path: FilePath) -> None:
         _native.save_file("OperationFile", path, format_json(self))
 
+    def open_bid(self) -> BidContent | None:
+        """Returns `None` unless it is a sealed bid. Raises `FormatError` if that does not open."""
+        content = json.loads(_native.open_proposed_bid(format_json(self)))
+        return None if content is None else from_json(BidContent, content)
+
     def with_approval(self, key: PrivateKey) -> Self:
-        """Needs no connection. Check `proposal` first, which hides a bid's amount and rate."""
+        """Needs no connection. Check `proposal` and `open_bid` first."""
+        self.open_bid()
         return parse_json(type(self), key._key.add_approval(format_json(self)))

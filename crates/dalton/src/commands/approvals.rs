@@ -56,14 +56,14 @@ impl ApproveArguments {
         let (_, context) = files::load_genesis(&self.genesis)?;
         let mut file = load_verified_file(&self.file, &context)?;
         let Some((key, path)) = self.key.zip(self.output) else {
-            let mut report = describe_proposal(&file);
+            let mut report = describe_proposal(&file)?;
             report.text += "\nNothing is signed. To sign it, add --key and --output.";
             return Ok(report);
         };
         file.add_approval(&load_signer(&key, None)?)?;
         file.verify(&context)?;
         file.save(&path)?;
-        let mut report = describe_proposal(&file);
+        let mut report = describe_proposal(&file)?;
         report.add_field("Approval", path.display(), "approval_file", format_path(&path));
         Ok(report)
     }

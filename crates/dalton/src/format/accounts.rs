@@ -1,10 +1,10 @@
 //! Accounts' keys and proposals as text.
 
-use dalton_client::approvals::OperationFile;
+use dalton_client::approvals::{ApprovalError, OperationFile};
 use dalton_types::{AccountKey, Operation, OperatorControls, PublicKey, Scopes};
 use serde_json::json;
 
-use super::{format_amount, format_operation, format_time};
+use super::{format_amount, format_bid_content, format_operation, format_time};
 use crate::output::{Report, format_field};
 
 pub fn format_account_key(AccountKey { public_key, scopes }: &AccountKey) -> String {
@@ -36,8 +36,9 @@ pub fn format_controls(controls: Option<OperatorControls>) -> String {
     }
 }
 
-/// Shows all that an approval commits to, except the content of a sealed bid.
-pub fn describe_proposal(OperationFile { proposal, approvals, .. }: &OperationFile) -> Report {
+/// Shows all that an approval commits to.
+pub fn describe_proposal(file: &OperationFile) -> Result<Report, ApprovalError> {
+    let (OperationFile { proposal, approvals, .. }, content) = (file, file.open_bid()?);
     let operation = json!(proposal.operation);
     let mut text = format_field("Sender", proposal.account.to_address())
         + &format_field("Operation", operation["kind"].as_str().unwrap_or_default())
@@ -48,12 +49,13 @@ pub fn describe_proposal(OperationFile { proposal, approvals, .. }: &OperationFi
             text += &format_field("Limit", format!("{amount} for {bidder}"));
         }
     }
-    if matches!(proposal.operation, Operation::Bid { .. }) {
-        let warning = "the amount and rate are sealed, so only the proposer knows them";
-        text += &format_field("WARNING", warning);
-    }
+    text.extend(content.map(|content| format_field("Sealed", format_bid_content(content))));
     text += &format_field("Valid until", format_time(proposal.expiry_ms));
     let approvers = Vec::from_iter(approvals.iter().map(|approval| approval.public_key));
     text.extend(approvers.iter().map(|key| format_field("Approved by", key.to_address())));
-    Report::new(text, json!({ "status": "proposed", "proposal": proposal, "approvers": approvers }))
+    let mut json = json!({ "status": "proposed", "proposal": proposal, "approvers": approvers });
+    if let Some(content) = content {
+        json["content"] = json!(content);
+    }
+    Ok(Report::new(text, json))
 }

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dalton_auction::{FinalBid, clear_bids};
-use dalton_client::{Bid, Client, seal_bids};
+use dalton_client::{Bid, Client, seal_bids, seal_proposed_bids};
 use dalton_types::{
     AuctionId, AuctionTerms, BidContent, BidderLimits, EventStatus, OpenBid, SealedAuction, Signer,
 };
@@ -51,7 +51,7 @@ pub struct BidArguments {
     #[arg(long, value_name = "NUMBER", default_value_t = 1)]
     bid_version: u32,
     /// Check and seal the bids, and save to this file for `auction send` instead of sending
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["certificate", "broadcast"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["certificate", "broadcast", "propose"])]
     prepare: Option<PathBuf>,
     #[command(flatten)]
     submission: SubmissionArguments,
@@ -97,7 +97,15 @@ impl BidArguments {
             check_amendments(sheet, &placed_bids).context("nothing was submitted")?;
             print_sheet_notices(output, sheet, &placed_bids);
         }
-        let operations = seal_bids(&session.key, client.get_context().chain_id, &auction, &bids)?;
+        let (chain_id, is_proposing) = (client.get_context().chain_id, session.is_proposing());
+        let sealed_bids = bids.clone();
+        let seal = move |key| match is_proposing {
+            true => seal_proposed_bids(&key, chain_id, &auction, &sealed_bids)
+                .map(|(operations, disclosure)| (operations, Some(disclosure))),
+            false => Ok((seal_bids(&key, chain_id, &auction, &sealed_bids)?, None)),
+        };
+        let operations;
+        (operations, session.bid_disclosure) = session.use_key(seal).await??;
         let now_ms = session.get_cluster_time().await?;
         output.print_notice(&format_deadline(now_ms, auction.summary.cutoff_ms, safe_lead));
         if let Some(path) = &self.prepare {
@@ -107,7 +115,9 @@ impl BidArguments {
         if sheet.is_none() {
             let (operation, content) = (operations[0].clone(), bids[0].content);
             let mut report = session.submit_operation(operation).await?;
-            report.add_field("Sealed", format_bid_content(content), "content", content);
+            if !session.is_proposing() {
+                report.add_field("Sealed", format_bid_content(content), "content", content);
+            }
             return Ok(report);
         }
         let describe_row = |(label, bid): (&String, &Bid)| {

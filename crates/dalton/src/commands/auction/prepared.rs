@@ -95,7 +95,7 @@ impl SendArguments {
         session.check_certificate_paths(operations.len())?;
         let send_at_ms = file.cutoff_ms.subtract_ms(lead_ms);
         if clock.read_time() < send_at_ms {
-            session.sign_in_advance(&operations, send_at_ms)?;
+            session.sign_in_advance(&operations, send_at_ms).await?;
         }
         output.print_notice(&format_field("Sending at", format_time(send_at_ms)));
         session.run_lookup(clock.wait_until(&client, send_at_ms, file.cutoff_ms)).await?;

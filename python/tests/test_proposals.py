@@ -1,0 +1,96 @@
+"""What the owners of an account learn about a proposal, before and after its execution."""
+
+import json
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from dalton_ledger import (
+    Client,
+    FormatError,
+    OperationFile,
+    PrivateKey,
+    TransactionError,
+    Undetermined,
+)
+from dalton_ledger.auctions import BidContent
+from dalton_ledger.operations import RotateKey
+
+from .cluster import BID, DAY_MS, Cluster, create_terms, wait_until
+from .readers import register_account, wait_for_validators
+from .test_commands import run_process
+
+
+def test_approver_sees_the_amount_and_rate_of_a_bid(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    auction_id = cluster.create_auction(client, DAY_MS // 4).hex()
+    options = "--amount=12300.00", "--rate=4%", "--key", cluster.directory / "alice.key"
+    for arguments in (
+        ("auction", "bid", "--auction", auction_id, *options, "--propose=bid", "--timeout=120s"),
+        ("transaction", "approve", "bid"),
+    ):
+        process = run_process(cluster, tmp_path, *arguments)
+        assert process.returncode == 0, process
+    assert "12,300.00" in process.stdout
+    file = OperationFile.load(tmp_path / "bid")
+    assert file.open_bid() == BidContent(1_230_000, 40_000)
+
+    replace(file, bid_disclosure=None).save(tmp_path / "hidden")
+    process = run_process(
+        cluster, tmp_path, "transaction", "approve", "hidden", *options[2:], "-oa"
+    )
+    assert (process.returncode, (tmp_path / "a").exists()) == (1, False)
+    assert "bid_disclosure" in process.stderr
+
+
+def test_disclosure_opens_no_other_bid(cluster: Cluster, client: Client) -> None:
+    auction_id = cluster.create_auction(client, DAY_MS // 5)
+    file = client.propose_bid(cluster.alice, auction_id, BID)
+    (direct,) = client.seal_bids(cluster.alice, auction_id, [BID])
+    other = client.propose_bid(cluster.alice.with_account(cluster.bob.account), auction_id, BID)
+    for proposal in replace(file.proposal, operation=direct.body.operation), other.proposal:
+        with pytest.raises(FormatError, match="bid_disclosure"):
+            replace(file, proposal=proposal).with_approval(cluster.alice)
+
+
+def test_ledger_opens_a_proposed_bid_to_the_disclosed_content(
+    cluster: Cluster, client: Client
+) -> None:
+    for notice_ms in 4_000, 16_000, 64_000:
+        try:
+            terms = create_terms(client.get_time_ms() + notice_ms)
+            auction_id = client.create_auction(cluster.operator, terms)
+            file = client.propose_bid(cluster.alice, auction_id, BID)
+            client.execute_proposal(file.with_approval(cluster.alice))
+        except TransactionError:
+            continue
+        break
+    client.wait_for_result(auction_id, timeout_s=180)
+    with Client(cluster.genesis, cluster.endpoints, key=cluster.alice, timeout_s=120) as reader:
+        settlement = reader.get_settlement(auction_id, cluster.alice.account)
+    assert settlement is not None
+    assert [bid.content for bid in settlement.value.bids] == [file.open_bid()]
+
+
+def test_proposal_that_removes_its_approver_is_reported_as_executed(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    owner = register_account(cluster, client)
+    rotation = RotateKey(owner.public_key, PrivateKey.generate().public_key)
+    file = client.propose_operation(owner.account, rotation).with_approval(owner)
+    first = client.execute_proposal(file)
+    wait_for_validators(cluster, first.height)
+    # A proposal has another transaction id for every 30 s.
+    wait_until(lambda: client.get_time_ms() > first.time_ms + 32_000)
+    with pytest.raises(TransactionError) as raised:
+        client.execute_proposal(file)
+    assert isinstance(raised.value.outcome, Undetermined)
+    assert raised.value.outcome.refusal_code == "proposal_already_executed"
+    file.save(tmp_path / "file")
+    process = run_process(
+        cluster, tmp_path, "transaction", "submit", "file", "--json", "--timeout=120s"
+    )
+    assert process.returncode == 3, process
+    assert json.loads(process.stdout)["status"] == "proposal_already_executed"
