@@ -20,6 +20,14 @@
 **What remains.** The header shows whether a block has events at all. So a maturity without any shows that its borrower waits or has a grace period, unless something else happens in that block. Blocks of earlier rules keep their counts.
 
 A second independent model tester made that a probe: after one cent to a borrower in arrears, the next header had events in 10 of 10 tries, and in none for another account. I had thought that only the maturity was exposed.
-A tree in every block would close both. It was not built: each stream would then ask more than `f` stake for every block, and no longer only for those with events. `known_issue_header_shows_that_a_recipient_is_in_arrears` is expected to fail.
+A tree in every block closes both, and was built as one condition in `commit_events`. But a stream must then ask more than `f` stake for every block. One Python stream read 200 empty blocks from 16 validators, in one run each on a busy host:
+
+| | Requests | Received | Time |
+| --- | --- | --- | --- |
+| A tree only with events | 1 | 0.53 MB | 0.7 s |
+| A tree in every block | 1,451 | 4.5 MB | 6.4 s |
+
+With 64 validators that extrapolates to about 10 Mbit/s for each stream of an idle chain, and every pruned block needs a read at each archive. Streams on slower links would never catch up, so it was undone.
+Covering only some blocks fails, because the prober chooses the block, and can repeat. A cheap fix needs a stream that each node filters for its reader, which is a new request. `known_issue_header_shows_that_a_recipient_is_in_arrears` is expected to fail.
 
 **Tests.** `proofs_do_not_count_the_events_of_another_auction`, and `test_event_count_does_not_reveal_a_default` on processes.

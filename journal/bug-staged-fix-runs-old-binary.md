@@ -17,3 +17,9 @@
 | Ask the peers what they have installed | An early installation on all of them, which the runbook allows, during an outage |
 
 None was built. `known_issue_a_staged_release_that_all_install_on_a_halted_chain_runs_itself` is an expected failure.
+
+**No local rule is safe,** even one that supervises the kept binary and counts only its aborts. A validator that has installed early sees the same in two cases: the operators fix the halt with the staged release, or with a patch of the kept one.
+In the second, a validator that has started the staged release can no longer run the patch, and over `f` such stake keeps the chain halted. Only the operators know the case, and `node stage --remove` is how they say so.
+Validators could agree on it among themselves, but that is a second consensus protocol, outside the chain and across releases.
+
+**The opposite case,** which an independent model tester found: the new package starts before anything was staged, raises the data directory's version, and can neither stage nor go back. That start equals the remedy above, which must work. The runbook now has the way out.

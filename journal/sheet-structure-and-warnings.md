@@ -28,3 +28,6 @@ Free text that excludes a row stays open, because only the third option above co
 
 **A time with a zone annotation** had a similar cause: `jiff::Timestamp` accepts `[Europe/Berlin]` and ignores it. The text is now also parsed as a `jiff::Zoned`, which
 refuses a contradiction, a skipped local time and an unknown zone. It uses the system's database, because a bundled one would age with the binary.
+
+**No rule separates free text.** `do not go above 4.25` must be sent, as an independent model tester's sheet demands, and `the client has changed her mind` must not. Both are a sentence in an unread column of one row, and differ only in their meaning.
+For any finite list there is a sentence of either kind outside it, so a rule either refuses ordinary comments or sends some excluded rows. `--expect-total` is the user's statement of that meaning.

@@ -73,6 +73,16 @@ fn the_switch_waits_until_a_quorum_that_has_staged_is_running() {
     assert_eq!(fixture.measure_switch_delay_ms(&ALL_STAGED[..5]), Some(SWITCH_DELAY_MS));
 }
 
+/// Two of the six reports can be false, and the other four validators are no quorum.
+#[test]
+#[should_panic(expected = "the quorum needs a validator that has not staged")]
+fn known_issue_no_switch_depends_on_the_reports_of_faulty_validators() {
+    let mut fixture = Fixture::with_staged_release();
+    fixture.commit_update(SCHEDULE);
+    let delay_ms = fixture.measure_switch_delay_ms(ALL_STAGED);
+    assert_eq!(delay_ms, None, "the quorum needs a validator that has not staged");
+}
+
 #[test]
 fn a_withdrawal_that_takes_the_margin_cancels_the_schedule() {
     let mut fixture = Fixture::with_staged_release();

@@ -130,3 +130,29 @@ fn a_settlement_shows_no_funds_beyond_the_bids_or_one_lot() {
         assert_eq!(Vec::from_iter(funds), expected_cents.map(Some));
     }
 }
+
+#[test]
+#[should_panic(expected = "the settlement shows the lender's funds")]
+fn known_issue_a_settlement_hides_the_funds_of_a_lender_that_bids_above_them() {
+    let mut harness = Harness::with_rules(RulesVersion::CURRENT);
+    let id = harness.create_auction(harness.create_terms());
+    harness.queue_bid(id, 1, 0, 1_001_000, 0);
+    harness.close_auction(id);
+    harness.settle_auction(id);
+    let funds_cents = harness.list_settlements(id)[0].limits.funds_cents;
+    assert_ne!(funds_cents, Some(1_000_000), "the settlement shows the lender's funds");
+}
+
+#[test]
+#[should_panic(expected = "the public total shows the other bid")]
+fn known_issue_the_result_of_two_bidders_hides_the_bid_of_each_from_the_other() {
+    let totals_cents = [2000, 3000].map(|other_cents| {
+        let mut harness = Harness::with_rules(RulesVersion::CURRENT);
+        let id = harness.create_auction(harness.create_terms());
+        harness.queue_bid(id, 1, 0, 1000, 0);
+        harness.queue_bid(id, 2, 0, other_cents, 0);
+        harness.close_auction(id);
+        harness.settle_auction(id).total_awarded_cents
+    });
+    assert_eq!(totals_cents[0], totals_cents[1], "the public total shows the other bid");
+}
