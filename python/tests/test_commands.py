@@ -87,7 +87,7 @@ def test_proposed_sheet_is_not_reported_as_succeeded(
     assert process.returncode == 0, process
     assert "Succeeded" not in process.stdout
     assert "none is sent" in process.stdout
-    assert "the amount and rate are sealed" in process.stdout
+    assert "Sealed        100.00 at 4.000%" in process.stdout
 
 
 def test_proposal_can_be_submitted_again(cluster: Cluster, client: Client, tmp_path: Path) -> None:
