@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{ClockReading, Digest, SourceTime, ValidatorIndex};
 
-use crate::cap::MAX_SOURCE_ERROR;
+use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
 use crate::interval::{Interval, Nanoseconds, saturate_to_i64};
 use crate::link::Sample;
 use crate::minimum_delays::MinimumDelays;
@@ -66,19 +66,19 @@ pub(crate) struct SourceCheckpoint {
     pub uptime_ns: u64,
     /// This validator's source minus the uptime. A step of the source or a reboot changes it.
     boot_time: Nanoseconds,
-    /// Hard bounds on each disagreeing source minus this validator's.
-    pub disagreements: Vec<(ValidatorIndex, [i64; 2])>,
+    /// Hard bounds on each measured source minus this validator's. Before version 5, only disagreeing ones.
+    pub source_bounds: Vec<(ValidatorIndex, [i64; 2])>,
 }
 
 impl SourceCheckpoint {
     pub fn new(
         now: ClockReading,
-        disagreements: impl Iterator<Item = (ValidatorIndex, Interval)>,
+        source_bounds: impl Iterator<Item = (ValidatorIndex, Interval)>,
     ) -> Self {
-        let disagreements = disagreements
+        let source_bounds = source_bounds
             .map(|(peer, bounds)| (peer, [bounds.lower, bounds.upper].map(saturate_to_i64)))
             .collect();
-        Self { uptime_ns: now.uptime_ns, boot_time: get_boot_time(now), disagreements }
+        Self { uptime_ns: now.uptime_ns, boot_time: get_boot_time(now), source_bounds }
     }
 
     /// Returns the distance by which the source has since moved against the uptime.
@@ -94,7 +94,10 @@ impl SourceCheckpoint {
     }
 
     pub fn iter_disagreeing_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.disagreements.iter().map(|&(peer, _)| peer)
+        self.source_bounds.iter().filter_map(|&(peer, [lower, upper])| {
+            proves_disagreement(Interval { lower: lower.into(), upper: upper.into() })
+                .then_some(peer)
+        })
     }
 }
 

@@ -133,6 +133,7 @@ pub(crate) struct Link {
     peer_session: u64,
     peer_offsets: ClockOffsets,
     is_peer_synchronized: bool,
+    pub is_peer_undecided: bool,
     may_peer_be_attesting: bool,
     peer_dispute: Dispute,
     peer_fault_dispute: Dispute,
@@ -252,6 +253,7 @@ impl Link {
         }
         self.insert_sample(sample, received_at);
         self.is_peer_synchronized = probe.is_synchronized;
+        self.is_peer_undecided = probe.is_undecided;
         self.may_peer_be_attesting = probe.may_be_attesting;
         self.peer_dispute = probe.source_dispute;
         self.peer_fault_dispute = probe.fault_dispute;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{CorrectedTime, MonotonicTime, SourceTime};
 
 /// The sender's three clocks at one instant. With its echo it forms a four-timestamp exchange.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Probe {
     /// Changes when the sender restarts or pauses. Monotonic times compare only within a session.
     pub session: u64,
@@ -17,12 +17,30 @@ pub struct Probe {
     pub corrected: CorrectedTime,
     /// If false, `corrected` is provisional and the sender signs nothing.
     pub is_synchronized: bool,
+    /// The sender chose its time while the missing validators could have overturned it.
+    pub is_undecided: bool,
     pub source_dispute: Dispute,
     /// The same, for a disagreement that drift cannot explain.
     pub fault_dispute: Dispute,
     /// The sender has no fresh measurement of the recipient, and asks for a probe at once.
     pub needs_reply: bool,
     pub echo: Option<Echo>,
+}
+
+dalton_types::implement_borsh! {
+    Probe {
+        session,
+        sent_at,
+        source,
+        source_error_bound_ns,
+        may_be_attesting,
+        corrected,
+        is_synchronized | is_undecided,
+        source_dispute,
+        fault_dispute,
+        needs_reply,
+        echo,
+    }
 }
 
 /// The strongest proof that more than `f` stake of sources disagrees with a validator's source.

@@ -102,6 +102,7 @@ clock.set_committed_state(CommittedClockState { time_ms, anchor, accusation, dri
                 corrected: CorrectedTime(corrected.cast_signed()),
             may_be_attesting: false,
                 is_synchronized: true,
+                is_undecided: true,
                 source_error_bound_ns: hold_ns,
                 source_dispute: Dispute::ByHardIntervals,
                 fault_dispute: Dispute::ByHardIntervals,

@@ -7,6 +7,7 @@ mod previous_time;
 mod reporting;
 mod source_range;
 mod source_steps;
+mod undecided_time;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use dalton_types::{
 use self::persistence::MIN_CALIBRATION_INTERVAL;
 use self::previous_time::PreviousTime;
 use self::source_steps::may_be_leap_second;
+use self::undecided_time::Decision;
 use crate::calibration::{Calibration, CalibrationState, SourceCheckpoint};
 use crate::cap::{BASE_CAP, Cap, MAX_HONEST_SPREAD, has_recorded_witness, is_disciplined};
 use crate::correction::{Correction, SLEW_DURATION};
@@ -97,7 +99,8 @@ enum State {
 /// 3. It is within its unlifted cap or the range of the reachable sources (`restrict_to_source_range`).
 /// 4. Clocks that are too far apart for a quorum move to a common time (`detect_split`).
 /// 5. An unreachable peer refutes a later step of the source only if it is a leap second (`may_be_leap_second`).
-/// 6. A backward step that only the absence of peers allowed ends with their return (`restore_previous_time`).
+/// 6. A backward step that only the absence of peers allowed ends with their return (`restore_previous_time`
+///    and `advance_to_majority`).
 ///
 /// These rules move it:
 ///
@@ -146,6 +149,7 @@ pub struct Clock {
     /// Since when every evaluation has found the clocks split. See [`Survey::is_split`].
     split_since: Option<MonotonicTime>,
     previous_time: Option<PreviousTime>,
+    decision: Decision,
     committed: CommittedClockState,
     /// The last attestation or step, or the start, because the previous process may have made one.
     attested_at: MonotonicTime,
@@ -196,6 +200,7 @@ impl Clock {
             is_ahead_of_quorum: false,
             split_since: None,
             previous_time: None,
+            decision: Decision::Decided,
             committed: CommittedClockState {
                 time_ms: genesis_ms,
                 anchor: None,
@@ -292,6 +297,7 @@ impl Clock {
             may_be_attesting: self.may_be_attesting(now),
             corrected: CorrectedTime(saturate_to_i64(corrected)),
             is_synchronized: self.is_synchronized(),
+            is_undecided: self.decision != Decision::Decided,
             source_dispute: if cap.has_earlier_dispute {
                 Dispute::ByHardIntervals
             } else {
@@ -478,6 +484,7 @@ impl Clock {
         let allowed_moves =
             self.advance_past_last_block(allowed_moves, &measurements, &survey, now);
         let allowed_moves = self.restore_previous_time(allowed_moves, &measurements, now);
+        let allowed_moves = self.advance_to_majority(allowed_moves, &measurements, now);
         let has_stepped = if self.state == State::Tracking {
             self.correct_proven_skew(allowed_moves, now)
                 || self.track_peers(survey, allowed_moves, is_split, now)
@@ -498,6 +505,9 @@ impl Clock {
             && own.corrected + step + MAX_HONEST_SPREAD < offset
         {
             self.record_previous_time(offset, &measurements, now);
+        }
+        if self.is_aligned() && (is_starting || step < -MAX_HONEST_SPREAD) {
+            self.record_undecided_time(&measurements, now);
         }
         // A provisional clock may rest on a stored correction, so only its source confirms a time.
         let confirming = measurements.iter().filter(|(_, peer)| {

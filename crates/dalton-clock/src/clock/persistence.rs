@@ -5,11 +5,12 @@ use std::time::Duration;
 use dalton_types::ClockReading;
 
 use super::previous_time::PreviousTime;
+use super::source_steps::may_be_leap_second;
 use super::{Clock, MAX_SAMPLED_SOURCE_JUMP, State, get_source_offset};
 use crate::calibration::{
     Calibration, CalibrationState, SourceCheckpoint, StoredInterval, StoredSamples,
 };
-use crate::cap::{MAX_SOURCE_ERROR, proves_disagreement};
+use crate::cap::MAX_SOURCE_ERROR;
 use crate::correction::Correction;
 use crate::interval::{Interval, MILLISECOND, Nanoseconds, saturate_to_i64};
 
@@ -25,7 +26,7 @@ const OSCILLATOR_DRIFT_DIVISOR: u64 = 10_000;
 
 impl Clock {
     /// The correction and the disagreements are relative to the source, so they do not apply if it
-    /// has stepped or the machine has rebooted: the source may have been repaired.
+    /// has stepped or the machine has rebooted: the source may have been repaired. A leap second is no repair.
     pub(super) fn restore_calibration(&mut self, calibration: Calibration, now: ClockReading) {
         let checkpoint = calibration.get_checkpoint().cloned();
         let state = calibration.clone().into_state();
@@ -43,40 +44,47 @@ impl Clock {
         {
             link.gap_check.sample = interval.map(|interval| interval.to_sample(now));
         }
+        let mut correction = Nanoseconds::from(state.correction_ns);
+        // The source minus the monotonic time, as the stored values assume it.
+        let mut stored_offset = source_offset;
         if let Some(checkpoint) = checkpoint {
-            let change = checkpoint.measure_source_change(now);
+            let mut change = checkpoint.measure_source_change(now);
             let age_ns = now.uptime_ns.saturating_sub(checkpoint.uptime_ns);
+            let old_source_offset = checkpoint.extrapolate_source_offset(now);
+            if may_be_leap_second(Interval::from_point(change)) {
+                // A running process would keep its time and its measurements across this step too.
+                (stored_offset, change) = (old_source_offset, 0);
+            }
             if change > MAX_SOURCE_ERROR + Nanoseconds::from(age_ns / OSCILLATOR_DRIFT_DIVISOR) {
                 tracing::info!(
                     source_change_ns = change,
                     "ignoring the stored clock correction after a reboot or a source clock step"
                 );
-                self.unverified_correction = state.correction_ns.into();
-                let old_source_offset = checkpoint.extrapolate_source_offset(now);
-                self.inherited_offset =
-                    Some(old_source_offset.saturating_add(self.unverified_correction));
+                self.unverified_correction = correction;
+                self.inherited_offset = Some(old_source_offset.saturating_add(correction));
                 return;
             }
-            for (peer, [lower, upper]) in checkpoint.disagreements {
+            for (peer, [lower, upper]) in checkpoint.source_bounds {
                 let bounds = Interval { lower: lower.into(), upper: upper.into() };
                 if let Some(link) = self.links.get_mut(peer.to_usize()) {
                     link.exchanged_source_offset = calibration
                         .get_exchanged_offset(peer)
                         .unwrap_or(bounds.get_proven_offset());
-                    let bounds = bounds.widen_by(change).shift_by(source_offset);
+                    let bounds = bounds.widen_by(change).shift_by(stored_offset);
                     link.restore_source_sample(bounds, age_ns, now.monotonic);
                 }
             }
-            if may_be_repair(change, state.correction_ns.into()) {
-                self.unverified_correction = state.correction_ns.into();
+            if may_be_repair(change, correction) {
+                self.unverified_correction = correction;
                 return;
             }
+            correction += stored_offset - source_offset;
         }
         self.previous_time = samples.and_then(|it| it.previous_time).map(|stored| PreviousTime {
-            sample: stored.to_sample(now).shift_by(source_offset),
+            sample: stored.to_sample(now).shift_by(stored_offset),
             reversal_end: None,
         });
-        self.provisional_correction = state.correction_ns.into();
+        self.provisional_correction = correction;
         self.correction = Correction::from_offset(source_offset + self.provisional_correction);
     }
 
@@ -105,9 +113,7 @@ impl Clock {
         self.next_calibration = now.monotonic + MIN_CALIBRATION_INTERVAL;
         let own = self.get_own_offsets(now);
         let correction = own.corrected - own.source;
-        let disagreements =
-            self.iter_source_bounds(now).filter(|&(_, bounds)| proves_disagreement(bounds));
-        let checkpoint = SourceCheckpoint::new(now, disagreements);
+        let checkpoint = SourceCheckpoint::new(now, self.iter_source_bounds(now));
         let is_stored = self.stored_calibration.as_ref().is_some_and(|(stored, previous)| {
             let change = correction - Nanoseconds::from(stored.correction_ns);
             let age_ns = now.uptime_ns.saturating_sub(previous.uptime_ns);

@@ -16,7 +16,7 @@ use crate::survey::{Survey, find_supported_bounds};
 
 /// In this time a returning validator reaches every peer. The first clocks that revert their step
 /// ignore the others until then, and Byzantine validators can hold a single clock no longer.
-const REVERSAL_DURATION: Duration = Duration::from_secs(2);
+pub(super) const REVERSAL_DURATION: Duration = Duration::from_secs(2);
 
 /// The corrected clock before a backward step.
 #[derive(Clone, Copy, Debug)]

@@ -231,30 +231,44 @@ fn backward_step_during_a_restart_is_reverted_when_the_missing_validators_return
 
 /// No clock of a rebooted machine has kept the previous time.
 #[test]
-#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
-fn known_issue_backward_step_at_a_reboot_of_three_of_seven_machines_is_not_reverted() {
-    assert_step_during_restart_is_reverted(0..3, true, [10 * SECOND; 2], 0);
+fn backward_step_at_a_reboot_is_reverted_when_a_majority_of_accurate_sources_runs() {
+    for seed in 0..12 {
+        for (restart_count, delay_ns) in [(3, 10 * SECOND), (3, 0), (5, 10 * SECOND), (5, 0)] {
+            println!("seed={seed}, restart_count={restart_count}, delay_ns={delay_ns}");
+            let delays_ns = [10 * SECOND, delay_ns];
+            assert_step_during_restart_is_reverted(0..restart_count, true, delays_ns, seed);
+        }
+    }
 }
 
 /// A validator whose own source has not stepped keeps no previous time across its restart.
 #[test]
-#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
-fn known_issue_backward_step_during_a_restart_of_the_accurate_validators_is_not_reverted() {
+fn backward_step_during_a_restart_of_the_accurate_validators_is_reverted() {
     for seed in 0..12 {
-        assert_step_during_restart_is_reverted(0..5, false, [10 * SECOND, 100 * MILLISECOND], seed);
+        for restarted in [0..5, 3..5] {
+            println!("seed={seed}, restarted={restarted:?}");
+            let delays_ns = [10 * SECOND, 100 * MILLISECOND];
+            assert_step_during_restart_is_reverted(restarted, false, delays_ns, seed);
+        }
     }
 }
 
-/// The restarted validator has no measurement of the stopped one.
+/// The restarted validators need their stored measurements of the stopped one.
 #[test]
-#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
-fn known_issue_leap_second_during_a_restart_steps_clocks_while_a_validator_is_down() {
-    let mut mesh = step_sources_during_downtime(SECOND, None, 1);
-    mesh.machines[2].clock = None;
-    mesh.run_for(400 * MILLISECOND);
-    mesh.start_process(2);
-    mesh.run_for(5 * SECOND);
-    mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
+fn leap_second_during_a_restart_steps_no_clock_while_a_validator_is_down() {
+    for seed in 0..12 {
+        for (step_ns, restarted) in
+            [(SECOND, 2..3), (-SECOND, 2..3), (SECOND, 2..4), (-SECOND, 1..4)]
+        {
+            println!("seed={seed}, step_ns={step_ns}, restarted={restarted:?}");
+            let mut mesh = step_sources_during_downtime(step_ns, None, seed);
+            mesh.machines[restarted.clone()].iter_mut().for_each(|machine| machine.clock = None);
+            mesh.run_for(400 * MILLISECOND);
+            restarted.for_each(|index| mesh.start_process(index));
+            mesh.run_for(10 * SECOND).assert_within(50.0, 50.0);
+            assert!(mesh.are_honest_synchronized());
+        }
+    }
 }
 
 /// The chain must wait for 3 s, because its last block is ahead of the repaired sources.

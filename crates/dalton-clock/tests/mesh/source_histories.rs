@@ -395,3 +395,20 @@ fn repair_ends_the_disagreement_with_a_stopped_validator() {
 fn backward_step_that_a_quorum_of_sources_has_made_is_never_reverted() {
     check_repaired_history(201_810).unwrap();
 }
+
+/// The wrong source is at the limit of what the links prove, so the caps end 25 s after its last change.
+/// Each clock then steps at its own next evaluation.
+#[test]
+fn late_common_step_splits_the_clocks_for_at_most_one_evaluation_interval() {
+    let mut history = History::new(109_223, false);
+    history.run_faults();
+    history.finish_changes();
+    history.run_for(CONVERGENCE_TIMEOUT_NS);
+    let mut split_ms = 0;
+    for _ in 0..1200 {
+        history.run_for(50 * MILLISECOND);
+        assert!(history.mesh.are_honest_synchronized());
+        split_ms += 50 * i64::from(history.measure_quorum_spread_ms() > MAX_SPREAD_MS);
+    }
+    assert!(split_ms <= 1000, "the clocks of every quorum were apart for {split_ms} ms");
+}
