@@ -1,6 +1,6 @@
 # A burst on very slow links stops commits
 
-**Found** in an intermediate build of [the fix for saturated links](bug-bids-on-saturated-links.md), and reproduced later in the simulator. It is open.
+**Found** in an intermediate build of [the fix for saturated links](bug-bids-on-saturated-links.md), and reproduced later in the simulator. It is [fixed](bug-full-links-stop-commits.md).
 
 Seven validators in six regions get 7,000 transfers per second for 1.5 s, with no cutoff near:
 
@@ -19,4 +19,4 @@ Seven validators in six regions get 7,000 transfers per second for 1.5 s, with n
 
 **Partly fixed** by [the new congestion control](congestion-control.md). The slow start that precedes a cutoff could apply always, but it [delays bursts on fast links too](bug-burst-delays-transfers-before-cutoff.md).
 
-**Test.** `known_issue_a_burst_on_very_slow_links_pauses_commits`.
+**Test.** `a_burst_on_very_slow_links_does_not_pause_commits`.

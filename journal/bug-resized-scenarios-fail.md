@@ -92,6 +92,8 @@ Not tried: fewer proposals at once on a saturated uplink, and keeping the satura
 With 64 validators, 59fb5c7d exceeds the marks' bounds in both other seeds that ran. Seed 2 has a p99 of 40.6 s and skips two closes, and seed 3 has 45.4 s and 1,729 uncertified transactions.
 An intermediate build of [the pacing of bids](bug-bid-peak-late.md) exceeded them in seed 1 too, and the final one does not. So any change of traffic can make this variant fail.
 
+The collapse has since been [traced and fixed](bug-full-links-stop-commits.md).
+
 ## Two variants after the changes to the sending of bids
 
 Both passed at 79d5a919, and failed at 8fb49bf3. Their seeds, workloads and `[expect]` limits are unchanged, but each test is now less strict in one respect. The comparisons are of 59fb5c7d and 8fb49bf3.

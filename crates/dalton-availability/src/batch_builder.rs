@@ -244,6 +244,11 @@ impl BatchBuilder {
         self.ordinary_queue.get_size_bytes()
     }
 
+    /// Returns the slot of the oldest uncommitted batch.
+    pub fn find_oldest_slot(&self) -> Option<Timestamp> {
+        self.flushed.keys().next().map(|id| id.flush_ms)
+    }
+
     pub fn has_flushed(&self) -> bool {
         !self.flushed.is_empty()
     }

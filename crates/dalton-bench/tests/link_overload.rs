@@ -22,13 +22,45 @@ fn simulate_burst(burst_tx_per_s: u32) -> Report {
          overload_timeout_ms = 0
          segments = [{{ at_s = 1, tx_per_s = {burst_tx_per_s} }}, {{ at_s = 2.5, tx_per_s = 20 }}]"
     );
-    let plan = Plan::new(Scenario::parse(&text).unwrap()).unwrap();
+    simulate_text(&text)
+}
+
+fn simulate_text(text: &str) -> Report {
+    let plan = Plan::new(Scenario::parse(text).unwrap()).unwrap();
     simulate(Arc::new(plan), &mut |_, _, _| {})
 }
 
+/// The proposals of 32 validators would take two thirds of a leader's uplink.
+fn simulate_slow_cluster(tx_per_s: u32, faults: &str) -> Report {
+    simulate_text(&format!(
+        "warm_up_s = 1
+         duration_s = 3
+         validators = {{ count = 32, bandwidth_mbit_per_s = 6 }}
+         network.topology = 'reference'
+         load.tx_per_s = {tx_per_s}
+         expect = {{ uncertified_count.max = 0, max_commit_gap_ms.max = 2000 }}
+         {faults}"
+    ))
+}
+
 #[test]
-#[should_panic(expected = "commits paused")]
-fn known_issue_a_burst_on_very_slow_links_pauses_commits() {
+fn an_overload_of_the_links_of_many_validators_does_not_pause_commits() {
+    let report = simulate_slow_cluster(2000, "");
+    assert!(report.failures.is_empty() && report.violations.is_empty(), "{report}");
+}
+
+#[test]
+fn failed_relays_and_a_failed_leader_on_slow_links_do_not_pause_commits() {
+    let faults = "faults = [
+        { at_s = 0.5, kind = 'pause', validators = [2, 3, 4, 5, 9, 10, 11, 13, 14], duration_s = 1 },
+        { at_s = 2.5, kind = 'kill', validators = 'leader' },
+    ]";
+    let report = simulate_slow_cluster(100, faults);
+    assert!(report.failures.is_empty() && report.violations.is_empty(), "{report}");
+}
+
+#[test]
+fn a_burst_on_very_slow_links_does_not_pause_commits() {
     assert!(simulate_burst(20).max_commit_gap_ms.unwrap() <= 2000.0);
     let report = simulate_burst(7000);
     assert_eq!(report.failures, [""; 0]);

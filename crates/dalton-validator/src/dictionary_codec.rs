@@ -9,6 +9,7 @@
 mod format;
 mod hiding;
 mod receiving;
+mod relaying;
 mod sending;
 #[cfg(test)]
 mod tests;
@@ -30,10 +31,15 @@ use self::format::{
     list_sets,
 };
 use self::hiding::HidingDetector;
+pub use self::relaying::RelayMessage;
+use self::relaying::{AnnouncedProposal, RelayState};
 use crate::{Action, Event, PeerMessage, StateMachine, Validator};
 
 /// An honest owner's batch can arrive this much later than a vote that lists it, or be repaired.
 const BATCH_ARRIVAL_WAIT: Duration = Duration::from_millis(25);
+/// On slow links only one voter in this many is asked after that wait. Its answer usually serves for
+/// the others, which are asked after [`ANSWER_WAIT`].
+const FIRST_ASKED_DIVISOR: u16 = 8;
 /// A long round trip.
 const ANSWER_WAIT: Duration = Duration::from_millis(350);
 /// For this long after a request, the new ids of its owners are sent in full. One request usually
@@ -87,6 +93,10 @@ struct Link {
     charged_until: MonotonicTime,
     /// By slot time and owner.
     received_ids: BTreeMap<(Timestamp, ValidatorIndex), BatchId>,
+    /// Newest first.
+    announced: VecDeque<AnnouncedProposal>,
+    /// The proposals that the peer has relayed ahead of their digests, newest first.
+    early_copies: VecDeque<(Digest, Arc<CompactMessage>)>,
 }
 
 impl Link {
@@ -111,6 +121,8 @@ struct PendingMessage {
     deadline: MonotonicTime,
     /// A late batch can still arrive before the answer.
     is_requested: bool,
+    /// Whether the ids from other links may stand in for unknown ones. The checksum verifies them.
+    uses_shared_ids: bool,
 }
 
 /// The outermost layer of a driver's state machine. `inner` sees only messages in full.
@@ -120,7 +132,10 @@ pub struct DictionaryCodec<M: ?Sized> {
     pending: Vec<PendingMessage>,
     /// Set if an event has not been followed by a retry of `pending`.
     retry_at: Option<MonotonicTime>,
+    /// On slow links, the ids that came in full on any link, by slot time and owner.
+    shared_ids: BTreeMap<(Timestamp, ValidatorIndex), BatchId>,
     hiding: HidingDetector,
+    relays: RelayState,
     leader: Option<ValidatorIndex>,
     recovering_until: MonotonicTime,
     now: MonotonicTime,
@@ -134,7 +149,9 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             links: BTreeMap::new(),
             pending: Vec::new(),
             retry_at: None,
+            shared_ids: BTreeMap::new(),
             hiding: HidingDetector::default(),
+            relays: RelayState::default(),
             leader: None,
             recovering_until: MonotonicTime::default(),
             now: MonotonicTime::default(),
@@ -181,8 +198,12 @@ impl<M: StateMachine + ?Sized> StateMachine for DictionaryCodec<M> {
                 }
                 return self.record_ids(now, sender, ids.iter());
             }
+            Event::Message { sender, message: PeerMessage::Relay(message), received_at } => {
+                return self.handle_relay_message(now, sender, message, received_at);
+            }
             event => self.inner.handle_event(now, event),
         }
+        self.request_overdue_copies();
         if self.pending.len() > MAX_PENDING_COUNT
             && self.now < *self.retry_at.get_or_insert(self.now + RETRY_INTERVAL)
         {
@@ -225,7 +246,10 @@ impl<M: StateMachine + ?Sized> StateMachine for DictionaryCodec<M> {
 
     fn get_timer_deadline(&self) -> MonotonicTime {
         let deadline = self.retry_at.or_else(|| self.pending.iter().map(|it| it.deadline).min());
-        deadline.into_iter().fold(self.inner.get_timer_deadline(), Ord::min)
+        deadline
+            .into_iter()
+            .chain(self.relays.get_deadline())
+            .fold(self.inner.get_timer_deadline(), Ord::min)
     }
 
     fn get_close_deadline(&self) -> Option<MonotonicTime> {

@@ -8,15 +8,17 @@ mod early_sync;
 mod interface;
 mod message;
 mod opening_scheduler;
+mod rate_probe;
 mod release_reporter;
 mod validator;
 
 pub use dalton_consensus::dissemination::DisseminationConfig;
 pub use dalton_consensus::schedule::count_retry_periods;
 pub use dalton_consensus::{Handover, Identity, Priority};
-pub use dictionary_codec::{CompactMessage, DictionaryCodec};
+pub use dictionary_codec::{CompactMessage, DictionaryCodec, RelayMessage};
 pub use early_sync::EarlySync;
 pub use interface::{Action, Event, RestoredState, StateMachine, Task};
 pub use message::PeerMessage;
 pub use opening_scheduler::MAX_RUNNING_OPENING_JOBS;
+pub use rate_probe::RateMessage;
 pub use validator::{HANDOVER_TIMEOUT, HEARTBEAT_INTERVAL, Validator};

@@ -10,7 +10,7 @@ use dalton_sealing::{Lane, SealingMessage};
 use dalton_sync::SyncMessage;
 use dalton_types::{Batch, BatchId, BlockRecord, Digest, HeightRange, Timestamp, ValidatorMask};
 
-use crate::CompactMessage;
+use crate::{CompactMessage, RateMessage, RelayMessage};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
@@ -35,6 +35,9 @@ pub enum PeerMessage {
     /// The blocks that the sender prunes once archives have read them, for the driver to relay to
     /// archives. A validator ignores it.
     PrunableRange(HeightRange),
+    /// For the driver's [`crate::DictionaryCodec`]. A validator ignores it.
+    Relay(RelayMessage),
+    Rate(RateMessage),
 }
 
 impl From<Message> for PeerMessage {
@@ -115,8 +118,10 @@ impl PeerMessage {
             Self::Heartbeat { .. }
             | Self::Compact(_)
             | Self::FullIds(_)
+            | Self::Relay(_)
             | Self::FullIdRequest { .. } => Priority::Control,
             Self::Consensus(message) => message.get_priority(),
+            Self::Rate(_) => Priority::Datagram,
             Self::Sealing(message) if message.get_lane() == Lane::Recovery => Priority::Control,
             Self::Sync(_) | Self::Sealing(_) | Self::PrunableRange(_) => Priority::Bulk,
         }

@@ -13,13 +13,15 @@ use dalton_ledger::{Ledger, Snapshot};
 use dalton_sealing::Coordinator;
 use dalton_sync::Progress;
 use dalton_types::{
-    Application, AuctionId, BatchId, ClockReading, MonotonicTime, RecoveredState, Refusal,
-    SNAPSHOT_DISTANCE_BLOCKS, TimeReading, Timestamp, Transaction, ValidatorIndex, ValidatorStatus,
+    Application, AuctionId, BatchId, ClockReading, LinkStatus, MonotonicTime, RecoveredState,
+    Refusal, SNAPSHOT_DISTANCE_BLOCKS, TimeReading, Timestamp, Transaction, ValidatorIndex,
+    ValidatorMask, ValidatorStatus,
 };
 
 use crate::auditor::{Auditor, sign_operation};
 use crate::bid_reserve::BidReserve;
 use crate::opening_scheduler::OpeningScheduler;
+use crate::rate_probe::RateProbe;
 use crate::release_reporter::ReleaseReporter;
 use crate::{Action, DisseminationConfig, Event, PeerMessage, RestoredState, StateMachine, Task};
 
@@ -39,6 +41,7 @@ pub struct Validator {
     auditor: Auditor,
     release_reporter: ReleaseReporter,
     bid_reserve: BidReserve,
+    rate_probe: RateProbe,
     sealing: Option<Coordinator>,
     opening: OpeningScheduler,
     /// While earlier epochs are replayed, these are not the validators of the current one.
@@ -81,6 +84,7 @@ impl Validator {
             auditor: Auditor::default(),
             release_reporter: ReleaseReporter::default(),
             bid_reserve: BidReserve::default(),
+            rate_probe: RateProbe::default(),
             sealing: None,
             opening: OpeningScheduler::default(),
             next_heartbeat_at: now.monotonic,
@@ -123,6 +127,20 @@ impl Validator {
     /// Returns the id that `owner` has sent for a slot. Its signature may be unverified.
     pub fn find_batch_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<BatchId> {
         self.replica.find_batch_id(owner, slot_ms)
+    }
+
+    /// Returns whether proposals and time votes could fill the links of a leader.
+    pub fn has_slow_links(&self) -> bool {
+        self.replica.has_slow_links()
+    }
+
+    /// Returns some of `relays`, each with the `recipients` that accept it.
+    pub fn assign_relays(
+        &self,
+        recipients: ValidatorMask,
+        relays: ValidatorMask,
+    ) -> Vec<(ValidatorIndex, ValidatorMask)> {
+        self.replica.assign_relays(recipients, relays)
     }
 
     pub fn get_clock(&self) -> &Clock {
@@ -329,12 +347,33 @@ impl Validator {
                     sealing.handle_message(sender, message);
                 }
             }
+            PeerMessage::Rate(message) => {
+                let answer =
+                    self.rate_probe.handle_message(sender, &message, received_at.monotonic);
+                let message = answer.map(PeerMessage::Rate);
+                self.actions
+                    .extend(message.map(|message| Action::Send { recipient: sender, message }));
+            }
             PeerMessage::Sync(_)
             | PeerMessage::Compact(_)
             | PeerMessage::FullIds(_)
+            | PeerMessage::Relay(_)
             | PeerMessage::PrunableRange(_)
             | PeerMessage::FullIdRequest { .. } => {}
         }
+    }
+
+    fn handle_link_statuses(&mut self, now: MonotonicTime, links: &[LinkStatus]) {
+        self.replica.handle_link_statuses(links);
+        if self.replica.has_many_validators() {
+            let (own_index, peers) =
+                (self.get_identity().index, links.iter().map(|link| link.peer));
+            for (recipient, probe) in self.rate_probe.create_probes(now, own_index, peers) {
+                self.actions
+                    .push_back(Action::Send { recipient, message: PeerMessage::Rate(probe) });
+            }
+        }
+        self.replica.update_slow_links(self.rate_probe.list_slow_peers());
     }
 
     fn handle_timer(&mut self, now: ClockReading) {
@@ -501,7 +540,7 @@ impl StateMachine for Validator {
             Event::Restore(restored) => self.restore_ledger(&restored),
             Event::SealingJobDone(outcome) => self.handle_sealing_outcome(now, *outcome),
             Event::OpeningJobDone(job) => self.handle_opening_job(now, &job),
-            Event::LinkStatuses(links) => self.replica.handle_link_statuses(&links),
+            Event::LinkStatuses(links) => self.handle_link_statuses(now.monotonic, &links),
             Event::BidRefused { auction_id, age } => self.record_refused_bid(auction_id, age),
             Event::BidDelayed => self.replica.record_delayed_bid(),
             Event::HistoryStart(height) => self.replica.set_history_start(height),

@@ -63,6 +63,8 @@ pub struct BatchExchange {
     /// By peer, the own batches that wait for space in its send queue.
     pending_resends: BTreeMap<ValidatorIndex, VecDeque<BatchId>>,
     flow: FlowController,
+    /// If set, chunks stay small whatever the size of packets.
+    has_slow_links: bool,
     pub timely_bids: TimelyBids,
     /// The last bid slot that an earlier process reserved.
     inherited_bid_slot_ms: Timestamp,
@@ -94,6 +96,7 @@ impl BatchExchange {
             send_queues: SendQueues::default(),
             pending_resends: BTreeMap::new(),
             flow: FlowController::default(),
+            has_slow_links: false,
             timely_bids: TimelyBids::default(),
             inherited_bid_slot_ms: env.outbox.get_slot_reservation().get_durable_ms(SlotKind::Bid),
             signatures: SignatureRegistry::default(),

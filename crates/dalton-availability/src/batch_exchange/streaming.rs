@@ -1,10 +1,11 @@
 //! The connection between the batch builder, the pool and [`crate::dissemination`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dalton_types::Priority;
 use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH};
-use dalton_types::{LinkStatus, MonotonicTime, ValidatorIndex};
+use dalton_types::{LinkStatus, MonotonicTime, ValidatorIndex, ValidatorMask};
 
 use super::{BatchArrival, BatchExchange};
 use crate::dissemination::{FlushedBatch, StreamEvent, StreamMessage};
@@ -14,6 +15,11 @@ use crate::{Environment, Message, get_batch_priority};
 /// Heavy random loss looks like saturation. So this many uncommitted bytes of bids keep their reliable
 /// copies, unless the links have a bottleneck.
 const MAX_COPIED_BID_BYTES: u64 = 4096;
+/// The largest chunk on slow links. Copies of a larger one for every peer would overflow the uplink.
+const SLOW_LINK_DATAGRAM_BYTES: usize = 1500;
+/// A backlog counts as an overload up to this commit lag. An overload extends the timeouts, so a longer
+/// one would protect a series of Byzantine leaders.
+const MAX_OVERLOADED_LAG: Duration = Duration::from_secs(4);
 
 impl BatchExchange {
     pub fn handle_stream_message(
@@ -58,10 +64,44 @@ impl BatchExchange {
     pub fn handle_link_statuses(&mut self, env: &mut Environment, links: &[LinkStatus]) {
         self.send_queues.handle_link_statuses(links);
         links.iter().for_each(|link| self.continue_resend(env, link.peer));
-        self.dissemination.handle_link_statuses(env, links);
+        let max_bytes = if self.has_slow_links { SLOW_LINK_DATAGRAM_BYTES } else { usize::MAX };
+        let limit_size = |link: &LinkStatus| LinkStatus {
+            max_datagram_bytes: link.max_datagram_bytes.min(max_bytes),
+            ..*link
+        };
+        self.dissemination.handle_link_statuses(env, &Vec::from_iter(links.iter().map(limit_size)));
         self.flow.handle_link_statuses(env, links);
+        // The queues drain while transfers wait, but what they have dropped is still being repaired.
+        if let Some(commit_lag) = self.flow.get_backlog().filter(|&lag| lag < MAX_OVERLOADED_LAG) {
+            env.overload.set_link_delay(env.now.monotonic, commit_lag);
+        }
         self.dissemination.has_bottleneck = self.flow.has_bottleneck(env);
         self.fill_window(env);
+    }
+
+    /// Returns whether proposals and time votes could fill the links of a leader. `slow_peers` is
+    /// `None` if there are too few validators for that.
+    pub fn update_slow_links(
+        &mut self,
+        env: &Environment,
+        slow_peers: Option<ValidatorMask>,
+    ) -> bool {
+        let validators = &env.identity.context.validators;
+        let has_slow_probes = slow_peers.is_some_and(|peers| {
+            validators.sum_stake(peers.iter_indexes()) >= validators.get_majority_stake()
+        });
+        self.has_slow_links =
+            self.flow.update_slow_links(env.now.monotonic, has_slow_probes) && slow_peers.is_some();
+        self.has_slow_links
+    }
+
+    /// Call this at each tick.
+    pub fn update_commit_lag(&mut self, env: &Environment, chain: &impl ChainView) {
+        let committed_ms = chain.get_committed_header().time_ms;
+        let oldest_ms =
+            self.builder.find_oldest_slot().map_or(committed_ms, |it| it.min(committed_ms));
+        let lag = Duration::from_millis(env.now.to_timestamp().get_ms_since(oldest_ms));
+        self.flow.update_backlog(env, lag);
     }
 
     /// Sends what waits for the window: repeated bids, and then transfers.
@@ -85,7 +125,7 @@ impl BatchExchange {
     /// Returns the part of the window that no bid waits for.
     pub(super) fn get_transfer_window_bytes(&self, env: &Environment) -> u64 {
         match self.flow.is_saturated() {
-            true if self.builder.has_repetitions() => 0,
+            true if self.builder.has_repetitions() || self.flow.get_backlog().is_some() => 0,
             true => self
                 .flow
                 .get_free_bytes(env.now.monotonic)

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use dalton_types::replica::Peers;
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex, ValidatorMask};
 
-use super::ChunkId;
+use super::{ChunkId, Dissemination, StreamKind};
 
 /// Consecutive chunks share a ranking, so that they can share a system call and a repair request.
 pub const ROTATION_CHUNK_COUNT: u64 = 4;
@@ -115,5 +115,28 @@ impl RoutingTable {
         let direct: ValidatorMask = routes.iter().map(|route| route.recipient).collect();
         routes.iter_mut().for_each(|route| route.relay_targets = route.relay_targets - direct);
         routes
+    }
+}
+
+impl Dissemination {
+    /// Returns some of `relays`, each with the `recipients` that accept it. The result for an `owner`
+    /// does not rotate, so its messages keep their order.
+    pub fn assign_relays(
+        &self,
+        owner: ValidatorIndex,
+        recipients: ValidatorMask,
+        relays: ValidatorMask,
+    ) -> Vec<(ValidatorIndex, ValidatorMask)> {
+        let id = ChunkId { owner, kind: StreamKind::Regular, sequence: 0 };
+        let mut unassigned = recipients;
+        let take_group = |relay: ValidatorIndex| {
+            let targets =
+                (self.sender.routing.targets[relay.to_usize()] & unassigned) - relay.into();
+            (unassigned.contains(relay) && !targets.is_empty()).then(|| {
+                unassigned = unassigned - targets - relay.into();
+                (relay, targets)
+            })
+        };
+        rank_validators(id, relays).into_iter().filter_map(take_group).collect()
     }
 }

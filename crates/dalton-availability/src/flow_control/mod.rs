@@ -55,6 +55,12 @@ const MIN_OVERFLOW_BYTES: u64 = 2048;
 /// Bids delay later transfers by at most this.
 const MAX_PACING_DEBT: Duration = Duration::from_millis(250);
 
+/// On saturated links, transfers wait while the commit lag exceeds a block interval, this many round
+/// trips and this allowance.
+const BACKLOG_ROUND_TRIP_COUNT: u32 = 3;
+const BACKLOG_ALLOWANCE: Duration = Duration::from_millis(400);
+const LOW_RATE_MEMORY: Duration = Duration::from_secs(30);
+
 /// A point in the sequence of all bytes that this process has sent.
 #[derive(Clone, Copy, Debug, Default)]
 struct Acknowledgement {
@@ -107,6 +113,9 @@ pub struct FlowController {
     /// Whether that fetch is a catch-up behind a bottleneck. It stays set until commits resume,
     /// because the peer fetches its last blocks after it has stopped reporting the catch-up.
     is_catch_up_awaited: bool,
+    /// The commit lag on saturated links, while it is so long that transfers would only add to it.
+    backlog: Option<Duration>,
+    low_rate_until: MonotonicTime,
     /// The rate for bids in bytes per second, and their one-way delay.
     bid_path: Option<(f64, Duration)>,
     bids_drained_at: MonotonicTime,
@@ -125,6 +134,36 @@ impl FlowController {
     /// Returns whether the links or the machines limit this validator.
     pub fn is_limiting(&self) -> bool {
         self.is_saturated() || self.processing.get_limit_bytes_per_s().is_some()
+    }
+
+    /// Returns the commit lag, if transfers must wait for it to end.
+    pub fn get_backlog(&self) -> Option<Duration> {
+        self.backlog
+    }
+
+    /// Returns whether the links are slow: by probes, or because all together have lately been
+    /// saturated at the rate of one bottleneck.
+    pub fn update_slow_links(&mut self, now: MonotonicTime, has_slow_probes: bool) -> bool {
+        self.window.has_slow_probes = has_slow_probes;
+        has_slow_probes || now < self.low_rate_until
+    }
+
+    /// `commit_lag` is the age of the last committed block, or of an older uncommitted own batch.
+    ///
+    /// Receipts miss much of what an overflow drops, and the votes and repairs that share the links.
+    /// Commits miss nothing. They count only on saturated or slow links, because a leader controls them.
+    pub fn update_backlog(&mut self, env: &Environment, commit_lag: Duration) {
+        let interval = Duration::from_millis(env.identity.context.parameters.block_interval_ms);
+        let max_lag =
+            interval + BACKLOG_ROUND_TRIP_COUNT * self.base_round_trip + BACKLOG_ALLOWANCE;
+        let backlog = ((self.is_saturated() || self.window.has_slow_probes)
+            && env.is_quorum_reachable
+            && commit_lag > max_lag)
+            .then_some(commit_lag);
+        let is_new = std::mem::replace(&mut self.backlog, backlog).is_none();
+        if backlog.is_some() {
+            self.window.record_backlog(env.now.monotonic, is_new);
+        }
     }
 
     pub fn has_standing_queue(&self) -> bool {
@@ -240,9 +279,13 @@ impl FlowController {
         let is_delayed = delay.flatten() > Some(TARGET_QUEUE);
         if std::mem::replace(&mut self.was_delayed, is_delayed)
             && is_delayed
-            && self.has_bottleneck(env)
+            && (self.window.has_slow_probes || self.has_bottleneck(env))
         {
             self.window.record_saturation(now);
+        }
+        let egress_bytes_per_s = self.window.get_bytes_per_s() * links.len() as f64;
+        if self.is_saturated() && egress_bytes_per_s < MAX_BOTTLENECK_BYTES_PER_S.into() {
+            self.low_rate_until = now + LOW_RATE_MEMORY;
         }
         let (new_bytes, size_bytes) =
             (self.sent_bytes - self.last_request.offset_bytes, self.window.get_size_bytes());

@@ -6,6 +6,8 @@ use dalton_types::MonotonicTime;
 
 /// The first window, and the least one unless the links are saturated.
 const INITIAL_BYTES: f64 = 32_768.0;
+/// The same on an uplink that is known to be slow, and is shared by many peers.
+const SLOW_INITIAL_BYTES: f64 = 8192.0;
 /// Added to every window, so that owners who share a bottleneck converge to equal rates.
 const MIN_BYTES: f64 = 2048.0;
 const MIN_BYTES_PER_S: f64 = 8000.0;
@@ -51,6 +53,8 @@ pub struct Sample {
 
 #[derive(Debug, Default)]
 pub struct Window {
+    /// Whether probes have found the links to many peers slow.
+    pub has_slow_probes: bool,
     size_bytes: f64,
     bytes_per_s: f64,
     /// The part of a round trip's delay that is not the queue: jitter, and the reverse path.
@@ -68,7 +72,8 @@ pub struct Window {
 
 impl Window {
     pub fn get_size_bytes(&self) -> f64 {
-        self.size_bytes.max(if self.is_saturated() { MIN_BYTES } else { INITIAL_BYTES })
+        let initial_bytes = if self.has_slow_probes { SLOW_INITIAL_BYTES } else { INITIAL_BYTES };
+        self.size_bytes.max(if self.is_saturated() { MIN_BYTES } else { initial_bytes })
     }
 
     /// Returns the delivered rate. On saturated links, a pause of the load does not lower it.
@@ -92,6 +97,14 @@ impl Window {
 
     pub fn record_saturation(&mut self, now: MonotonicTime) {
         self.saturated_at = Some(now);
+    }
+
+    /// The links stay saturated during a backlog, although nothing is sent. Each new one halves the rate.
+    pub fn record_backlog(&mut self, now: MonotonicTime, is_new: bool) {
+        (self.queued_at, self.saturated_at) = (Some(now), Some(now));
+        if is_new {
+            (self.size_bytes, self.bytes_per_s) = (self.size_bytes / 2.0, self.bytes_per_s / 2.0);
+        }
     }
 
     pub fn handle_tick(&mut self, now: MonotonicTime) {

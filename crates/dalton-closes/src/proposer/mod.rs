@@ -34,6 +34,11 @@ use crate::{Environment, Message, SkipTable};
 /// a failed attempt is followed by a pause of about its own duration.
 const MAX_UNPACED_LISTING_COUNT: u64 = 60_000;
 const PAUSE_NS_PER_LISTING: u64 = 100;
+/// On slow links a backlog drains at this multiple of real time at most, and the uncommitted blocks
+/// cover at most this time, unless they are that few.
+const SLOW_DRAIN_FACTOR: u64 = 3;
+const SLOW_PIPELINE_MS: u64 = 1200;
+const MIN_SLOW_PIPELINE_DEPTH: u64 = 4;
 
 #[derive(Debug)]
 struct Leadership {
@@ -86,6 +91,9 @@ pub struct Proposer {
     inquiry: inquiry::Inquiry,
     leadership: Option<Leadership>,
     next_early_prefetch_at: MonotonicTime,
+    /// If set, proposals are paced, so that a backlog of them does not overflow the links.
+    pub has_slow_links: bool,
+    proposed_at: MonotonicTime,
 }
 
 impl Proposer {
@@ -96,6 +104,8 @@ impl Proposer {
             inquiry: Default::default(),
             leadership: None,
             next_early_prefetch_at: MonotonicTime::default(),
+            has_slow_links: false,
+            proposed_at: MonotonicTime::default(),
         }
     }
 
@@ -175,6 +185,22 @@ impl Proposer {
         env.timers.schedule(Timer::Propose, env.now.monotonic);
     }
 
+    /// Returns from when the links have room for a child of `parent_height`, or `None` until a commit.
+    fn find_paced_time<M>(
+        &self,
+        env: &OwnedEnvironment<M>,
+        chain: &impl ChainView,
+        parent_height: Height,
+    ) -> Option<MonotonicTime> {
+        if !self.has_slow_links {
+            return Some(self.proposed_at);
+        }
+        let interval_ms = env.identity.context.parameters.block_interval_ms;
+        let depth = MIN_SLOW_PIPELINE_DEPTH.max(SLOW_PIPELINE_MS / interval_ms);
+        (parent_height < chain.get_committed_height().add_blocks(depth))
+            .then(|| self.proposed_at + Duration::from_millis(interval_ms / SLOW_DRAIN_FACTOR))
+    }
+
     /// Broadcasts and returns the next proposal, if this validator leads and can make it now.
     pub fn propose_block<M: From<Message> + 'static>(
         &mut self,
@@ -194,7 +220,11 @@ impl Proposer {
             return None;
         }
         self.leadership.as_mut()?.set_parent(parent.get_hash());
-        let next_attempt_at = self.leadership.as_ref()?.next_attempt_at;
+        let next_attempt_at = self.leadership.as_ref()?.next_attempt_at.max(self.find_paced_time(
+            env,
+            chain,
+            parent.height,
+        )?);
         if env.now.monotonic < next_attempt_at {
             env.timers.schedule(Timer::Propose, next_attempt_at);
             return None;
@@ -228,7 +258,7 @@ impl Proposer {
             }
             return None;
         };
-        self.leadership.as_mut()?.open_close_ms = None;
+        (self.leadership.as_mut()?.open_close_ms, self.proposed_at) = (None, env.now.monotonic);
         let proposal = Proposal {
             height: parent.height.add_blocks(1),
             parent_hash: parent.get_hash(),

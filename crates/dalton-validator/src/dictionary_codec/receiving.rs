@@ -16,6 +16,7 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             (validator.get_ledger().get_time_ms(), &validator.get_identity().context);
         let last_due_ms =
             validator.get_clock().read(now).to_timestamp().subtract_ms(MAX_BATCH_DELAY_MS);
+        let has_slow_links = validator.has_slow_links();
         for id in ids.take(MAX_ID_COUNT) {
             if validator.find_batch_id(id.owner, id.flush_ms) == Some(*id) {
                 received_ids.remove(&(id.flush_ms, id.owner));
@@ -25,6 +26,12 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
                 received_ids.clear();
             }
             received_ids.insert((id.flush_ms, id.owner), *id);
+            if has_slow_links {
+                if self.shared_ids.len() == MAX_ID_COUNT {
+                    self.shared_ids.clear();
+                }
+                self.shared_ids.insert((id.flush_ms, id.owner), *id);
+            }
             if id.flush_ms < last_due_ms
                 && !id.is_expired_at(time_ms, &context.parameters)
                 && id.owner.to_usize() < context.validators.get_count()
@@ -44,8 +51,17 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
         self.record_ids(now, sender, compact.iter_full_ids());
         self.pending.retain(|it| (it.sender, it.compact.checksum) != (sender, compact.checksum));
         let pending_count = self.pending.iter().filter(|it| it.sender == sender).count();
-        let wait =
-            if pending_count < MAX_PENDING_COUNT { BATCH_ARRIVAL_WAIT } else { Duration::ZERO };
+        let uses_shared_ids = self.inner.get_validator().has_slow_links();
+        let wait = if pending_count >= MAX_PENDING_COUNT {
+            Duration::ZERO
+        } else if uses_shared_ids
+            && matches!(compact.envelope, Message::TimeVotes(_))
+            && !sender.0.is_multiple_of(FIRST_ASKED_DIVISOR)
+        {
+            ANSWER_WAIT
+        } else {
+            BATCH_ARRIVAL_WAIT
+        };
         let (unknown_slots, deadline) = (Vec::new(), now.monotonic + wait);
         self.decode_message(
             now,
@@ -56,11 +72,13 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
                 unknown_slots,
                 deadline,
                 is_requested: false,
+                uses_shared_ids,
             },
         );
         let validator = self.inner.get_validator();
         let lifetime_ms = validator.get_identity().context.parameters.get_batch_lifetime_ms();
         let first_ms = validator.get_ledger().get_time_ms().subtract_ms(2 * lifetime_ms);
+        self.shared_ids = self.shared_ids.split_off(&(first_ms, ValidatorIndex(0)));
         if let Some(Link { received_ids, .. }) = self.links.get_mut(&sender) {
             *received_ids = received_ids.split_off(&(first_ms, ValidatorIndex(0)));
         }
@@ -72,8 +90,11 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             (&pending, self.inner.get_validator());
         let (sender, received_at) = (*sender, *received_at);
         let Some(link) = self.links.get(&sender) else { return };
-        let (find_id, can_wait) =
-            (|slot| link.find_id(validator, slot), self.now < pending.deadline);
+        let shared_ids = pending.uses_shared_ids.then_some(&self.shared_ids);
+        let find_id = |slot: Slot| {
+            link.find_id(validator, slot).or_else(|| shared_ids?.get(&(slot.1, slot.0)).copied())
+        };
+        let can_wait = self.now < pending.deadline;
         while pending.unknown_slots.pop_if(|slot| find_id(*slot).is_some()).is_some() {}
         if can_wait && !pending.unknown_slots.is_empty() {
             return self.pending.push(pending);
@@ -107,6 +128,10 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             }
             Err(ExpansionError::UnknownSlots(unknown_slots)) if can_wait => {
                 return self.pending.push(PendingMessage { unknown_slots, ..pending });
+            }
+            Err(ExpansionError::ChecksumMismatch) if pending.uses_shared_ids => {
+                return self
+                    .decode_message(now, PendingMessage { uses_shared_ids: false, ..pending });
             }
             Err(_) if pending.is_requested => return,
             Err(ExpansionError::UnknownSlots(unknown_slots)) => {

@@ -37,33 +37,41 @@ impl<M: StateMachine + ?Sized> DictionaryCodec<M> {
             ValidatorMask::EMPTY
         };
 
+        // On slow links full ids cost more than a request, and relays need one encoding for all.
+        let has_slow_links = validator.has_slow_links();
         // An encoding takes about a millisecond, so the links that need more ids share one.
-        let common_owners = if now < self.recovering_until && ids.len() <= MAX_RECOVERY_ID_COUNT {
-            all_owners
-        } else {
-            hiding
-        };
+        let common_owners =
+            if now < self.recovering_until && !has_slow_links && ids.len() <= MAX_RECOVERY_ID_COUNT
+            {
+                all_owners
+            } else {
+                hiding
+            };
         let is_recipient = |peer: &ValidatorIndex| recipient.is_none_or(|only| only == *peer);
         let all_needed_owners = (self.links.iter().filter(|(peer, _)| is_recipient(peer)))
             .fold(common_owners, |owners, (_, link)| owners | link.list_full_owners(now));
-        let mut encodings: Vec<(Arc<[BatchId]>, ValidatorMask, PeerMessage)> = Vec::new();
+        let mut encodings: Vec<(Arc<[BatchId]>, ValidatorMask, PeerMessage, ValidatorMask)> =
+            Vec::new();
         let links = self.links.iter_mut();
         for (&peer, link) in links.filter(|(peer, _)| is_recipient(peer)) {
             let needs_more = !(link.list_full_owners(now) - common_owners).is_empty();
-            let owners = if needs_more { all_needed_owners } else { common_owners };
+            let owners =
+                if needs_more || has_slow_links { all_needed_owners } else { common_owners };
             let sent_ids = std::mem::replace(&mut link.sent_ids, Arc::clone(&ids));
             let index =
                 encodings.iter().position(|it| Arc::ptr_eq(&it.0, &sent_ids) && it.1 == owners);
             let index = index.unwrap_or_else(|| {
                 let encoded = create_compact(validator, message, &ids, &sent_ids, owners);
-                encodings.push((sent_ids, owners, encoded));
+                encodings.push((sent_ids, owners, encoded, ValidatorMask::EMPTY));
                 encodings.len() - 1
             });
-            self.actions
-                .push_back(Action::Send { recipient: peer, message: encodings[index].2.clone() });
+            encodings[index].3 |= peer.into();
             let (ids, message) = (Arc::clone(&ids), encodings[index].2.clone());
             link.sent_messages.push_front(SentMessage { checksum, ids, message, resend_count: 0 });
             link.sent_messages.truncate(MAX_RETAINED_COUNT);
+        }
+        for (.., message, recipients) in encodings {
+            self.send_encoding(message, recipients);
         }
         Some(())
     }
