@@ -14,6 +14,7 @@ use mio::{Events, Poll, Token, Waker};
 use crate::address::PeerAddress;
 use crate::emulation::DelayQueues;
 use crate::queues::Request;
+use crate::retry_queue::RetryQueue;
 use crate::routes::Routes;
 use crate::socket::{MAX_SOCKET_COUNT, Packet, SocketGroup};
 use crate::{
@@ -36,6 +37,7 @@ pub(crate) struct EventLoop {
     transport: Transport,
     proof_relay: ProofRelay,
     sockets: SocketGroup,
+    retry_queue: RetryQueue,
     has_ipv6: bool,
     poll: Poll,
     sender: NetworkSender,
@@ -68,6 +70,7 @@ impl EventLoop {
             proof_relay: ProofRelay::new(&rand::random()),
             has_ipv6: socket.local_addr()?.is_ipv6(),
             sockets: SocketGroup::new(socket, poll.registry())?,
+            retry_queue: RetryQueue::default(),
             sender: NetworkSender::new(Waker::new(poll.registry(), Token(MAX_SOCKET_COUNT))?),
             poll,
             handle_event,
@@ -117,9 +120,12 @@ impl EventLoop {
         is_sending: bool,
         next_receive_at: Option<Instant>,
     ) {
+        // The timeout of a poll is in whole milliseconds, which is too long for a retry.
+        let retry_at = self.retry_queue.get_deadline();
         let is_busy = is_sending
             || self.sockets.has_unread_input()
-            || self.sender.wait_for_request(next_receive_at);
+            || self.sender.wait_for_request(retry_at.or(next_receive_at))
+            || retry_at.is_some();
         let emulation_deadline = self.delay_queues.as_ref().and_then(DelayQueues::get_deadline);
         let deadlines = self.transport.get_deadline().into_iter().chain(emulation_deadline);
         let deadline = deadlines.fold(self.next_status_at, Instant::min);
@@ -262,6 +268,8 @@ impl EventLoop {
     fn send_packets(&mut self, buffer: &mut Vec<u8>, max_transmit_count: usize) -> bool {
         let mut transmit_count = 0;
         let (now, max_segment_count) = (Instant::now(), self.sockets.get_max_segment_count());
+        self.retry_queue
+            .retry_packets(now, |transmit, contents| self.sockets.send_packets(transmit, contents));
         while transmit_count < max_transmit_count
             && let Some(transmit) = self.transport.poll_transmit(now, max_segment_count, buffer)
         {
@@ -284,8 +292,9 @@ impl EventLoop {
     }
 
     fn write_to_socket(&mut self, transmit: &Transmit, contents: &[u8]) {
+        let send = |transmit: &_, contents: &_| self.sockets.send_packets(transmit, contents);
         // MTU discovery sends oversized packets on purpose.
-        if let Err(error) = self.sockets.send_packets(transmit, contents)
+        if let Err(error) = self.retry_queue.send_packets(Instant::now(), transmit, contents, send)
             && !quinn_udp::is_msg_size_err(&error)
         {
             self.last_send_error = Some((transmit.destination, error));

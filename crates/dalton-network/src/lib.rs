@@ -11,6 +11,7 @@ mod frame;
 mod probe;
 mod queues;
 mod raw_instant;
+mod retry_queue;
 mod routes;
 mod socket;
 mod traffic;

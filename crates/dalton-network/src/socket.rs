@@ -16,6 +16,8 @@ use nix::sys::socket::{
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::retry_queue::is_queue_full;
+
 /// Holds about 1.3 s of the reference load, as the kernel counts it.
 const TOTAL_BUFFER_BYTES: usize = 32 << 20;
 pub const MAX_SOCKET_COUNT: usize = 20;
@@ -130,7 +132,7 @@ impl SocketGroup {
         }
     }
 
-    /// A full send buffer is an error, and congestion control sees it as packet loss.
+    /// A full send buffer, or a full queue at the interface, is an error for which [`is_queue_full`] holds.
     pub fn send_packets(&self, transmit: &Transmit, contents: &[u8]) -> io::Result<()> {
         let index = transmit.peer.map_or(0, |peer| peer.to_usize() % self.members.len());
         let Member { socket, state, .. } = &self.members[index];
@@ -144,7 +146,7 @@ impl SocketGroup {
         // After an ICMP error about any destination, the next call reports it and sends nothing.
         let send_message = || state.try_send(socket.into(), &message);
         (1..MAX_SEND_ATTEMPT_COUNT).fold(send_message(), |result, _| match result {
-            Err(error) if error.kind() != ErrorKind::WouldBlock => send_message(),
+            Err(error) if !is_queue_full(&error) => send_message(),
             result => result,
         })
     }
