@@ -24,6 +24,8 @@ pub const MAX_TIMELY_COMMIT_LAG_MS: u64 = 600;
 pub const BID_WINDOW_MARGIN: Duration = Duration::from_millis(15);
 /// Paced repetitions of bids end this long before the cutoff's flush deadline, which allows for a repair.
 pub const REPETITION_MARGIN: Duration = Duration::from_millis(200);
+/// The repair of a referenced chunk has this long, besides the three one-way delays from the reference on.
+pub const SOURCE_REPAIR_MARGIN: Duration = Duration::from_millis(30);
 /// Bid slots that are used further ahead than this were reserved by an earlier process.
 pub const MAX_BID_SLOT_LEAD_MS: u64 = 50;
 /// A bid relies on a regular slot only if one is still usable this much later, without another sync.

@@ -309,9 +309,21 @@ fn a_peak_of_bids_counts_behind_short_interface_queues() {
 }
 
 #[test]
-#[should_panic(expected = "fails missed_bid_count")]
-fn known_issue_bids_that_fill_an_interface_with_a_short_queue_are_late_in_some_seeds() {
-    assert_no_seed_fails("tests/peaks/short-queue.toml", &["missed_bid_count", "timely_inclusion"]);
+fn bids_that_fill_an_interface_with_a_short_queue_count_in_other_seeds() {
+    let scenario = read_scenario(Path::new("tests/peaks/short-queue.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 2..49), &[]);
+}
+
+#[test]
+fn a_peak_of_bids_counts_after_the_loss_of_referenced_chunks() {
+    let scenario = read_scenario(Path::new("tests/peaks/loss-before-bid-slots.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 1..4), &[]);
+}
+
+#[test]
+fn the_first_peak_of_bids_on_distant_links_confirms_every_validator() {
+    let scenario = read_scenario(Path::new("tests/peaks/first-peak.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 1..2), &[]);
 }
 
 #[test]

@@ -155,6 +155,7 @@ impl EventLoop {
                 Request::PauseReads(peer, priority, until) => {
                     transport.pause_reads(peer, priority, until)
                 }
+                Request::PaceDatagrams(duration) => transport.pace_datagrams(now + duration),
                 Request::CheckWindow(peer, priority) => {
                     let is_full = self.sender.is_inbound_window_full(peer, priority);
                     transport.set_window_full(peer, priority, is_full);

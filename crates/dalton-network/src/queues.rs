@@ -17,6 +17,7 @@ pub(crate) enum Request {
     Send(ValidatorMask, Priority, Bytes),
     Disconnect(ValidatorMask),
     PauseReads(ValidatorIndex, Priority, Instant),
+    PaceDatagrams(Duration),
     CheckWindow(ValidatorIndex, Priority),
     SetRoutes(Routes),
     SetRetirementNotices(crate::RetirementNotices),
@@ -110,6 +111,11 @@ impl NetworkSender {
             outbox.abort_sessions(peer.into());
         }
         self.wake_io_thread(outbox);
+    }
+
+    /// See [`dalton_transport::Transport::pace_datagrams`].
+    pub fn pace_datagrams(&self, duration: Duration) {
+        self.push_request(Request::PaceDatagrams(duration));
     }
 
     /// Returns the size of a send queue, or `None` if `peer` has no session.

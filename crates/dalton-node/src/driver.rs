@@ -277,6 +277,7 @@ impl Driver {
                         tracing::warn!(%peer, pause_count, "throttling a peer that sends excess batches");
                     }
                 }
+                Action::PaceDatagrams(duration) => self.sender.pace_datagrams(duration),
                 Action::RunTask(Task::StoreSnapshot(snapshot)) => {
                     self.state_writer.store_snapshot(snapshot)
                 }

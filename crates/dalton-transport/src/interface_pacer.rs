@@ -3,13 +3,16 @@
 //! Every link gets a batch of bids at the same moment. Their bursts together would overflow a short
 //! queue of the interface, which would then idle until the next batch. So the links take turns, at the
 //! rate that sends the backlog before the next batch. Chunks of transfers would overflow that queue too,
-//! but they wait only after a loss.
+//! but they wait only after a loss, or on request.
+//!
+//! If that rate exceeds the interface's, the queue fills and drops the end of a round. So a link sends its
+//! whole backlog before the next one starts, and the nearest are last: their repairs take the least time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dalton_types::{LINK_STATUS_INTERVAL, Priority, ValidatorIndex, ValidatorMask};
+use dalton_types::{LINK_STATUS_INTERVAL, Priority, ValidatorIndex};
 
 use crate::rate_limiter::RateLimiter;
 use crate::sender::is_immediate;
@@ -29,8 +32,8 @@ type Frames = VecDeque<(Priority, Bytes)>;
 pub(crate) struct InterfacePacer {
     /// No queue is empty.
     queues: BTreeMap<ValidatorIndex, Frames>,
-    /// The peers that have had their turn in the current round.
-    served_peers: ValidatorMask,
+    /// The rest of the current round: each peer with a positive number of frames from its queue.
+    round: VecDeque<(ValidatorIndex, usize)>,
     queued_bytes: usize,
     /// It only rises until the last turn has ended.
     bytes_per_s: f64,
@@ -39,20 +42,22 @@ pub(crate) struct InterfacePacer {
     /// Whether most links lose packets. A loss on fewer is not that of their common interface.
     is_lossy: bool,
     next_review_at: Instant,
+    /// Earlier frames are paced as after a loss.
+    pub paced_until: Instant,
 }
 
 impl InterfacePacer {
     pub fn new(now: Instant) -> Self {
-        let (queues, served_peers) = Default::default();
         Self {
-            queues,
-            served_peers,
+            queues: BTreeMap::new(),
+            round: VecDeque::new(),
             queued_bytes: 0,
             bytes_per_s: MIN_BYTES_PER_S,
             next_turn_at: now,
             burst_limiter: RateLimiter::new(now),
             is_lossy: false,
             next_review_at: now,
+            paced_until: now,
         }
     }
 
@@ -67,14 +72,22 @@ impl InterfacePacer {
     }
 
     /// Returns whether a frame has to pass [`Self::queue_frame`]. A datagram that is not urgent
-    /// does only after a loss on most links, or behind another.
-    pub fn is_paced(&self, peer: ValidatorIndex, priority: Priority, size_bytes: usize) -> bool {
+    /// does only after a loss on most links, on request, or behind another.
+    pub fn is_paced(
+        &self,
+        now: Instant,
+        peer: ValidatorIndex,
+        priority: Priority,
+        size_bytes: usize,
+    ) -> bool {
         if priority.is_reliable() || is_immediate(priority, size_bytes) {
             return false;
         }
         self.queues.contains_key(&peer)
             || (size_bytes >= MIN_PACED_FRAME_BYTES
-                && (priority == Priority::UrgentDatagram || self.is_lossy))
+                && (priority == Priority::UrgentDatagram
+                    || self.is_lossy
+                    || now < self.paced_until))
     }
 
     pub fn queue_frame(
@@ -85,7 +98,6 @@ impl InterfacePacer {
         payload: Bytes,
     ) {
         if self.queues.is_empty() && self.next_turn_at <= now {
-            self.served_peers = ValidatorMask::EMPTY;
             (self.bytes_per_s, self.next_turn_at) = (MIN_BYTES_PER_S, now);
         }
         self.queued_bytes += payload.len();
@@ -104,16 +116,20 @@ impl InterfacePacer {
         order: &[ValidatorIndex],
     ) -> Option<(ValidatorIndex, Frames)> {
         self.get_deadline().filter(|&deadline| deadline <= now)?;
-        let waiting_peers: ValidatorMask = self.queues.keys().copied().collect();
-        if (waiting_peers - self.served_peers).is_empty() {
-            self.served_peers = ValidatorMask::EMPTY;
+        if self.round.is_empty() {
+            self.round
+                .extend(order.iter().filter_map(|&it| Some((it, self.queues.get(&it)?.len()))));
         }
-        let peer = *order.iter().find(|&&it| (waiting_peers - self.served_peers).contains(it))?;
-        self.served_peers |= peer.into();
+        let (peer, frame_count) = self.round.pop_front()?;
         let (mut rest, mut frames, mut size_bytes) = (self.queues.remove(&peer)?, Frames::new(), 0);
-        while let Some(frame) = rest.pop_front_if(|_| size_bytes < TURN_BYTES) {
+        while let Some(frame) =
+            rest.pop_front_if(|_| size_bytes < TURN_BYTES && frames.len() < frame_count)
+        {
             size_bytes += frame.1.len();
             frames.push_back(frame);
+        }
+        if frames.len() < frame_count {
+            self.round.push_front((peer, frame_count - frames.len()));
         }
         if !rest.is_empty() {
             self.queues.insert(peer, rest);
@@ -131,6 +147,7 @@ impl InterfacePacer {
 
     /// Drops the frames for `peer`, whose session has changed.
     pub fn remove_peer(&mut self, peer: ValidatorIndex) {
+        self.round.retain(|&(index, _)| index != peer);
         let frames = self.queues.remove(&peer).unwrap_or_default();
         self.queued_bytes -= frames.iter().map(|frame| frame.1.len()).sum::<usize>();
     }

@@ -161,6 +161,14 @@ impl Link {
         }
     }
 
+    /// Counts the queued `Datagram` frames as a backlog of urgent ones.
+    pub fn record_peak_backlog(&mut self, now: Instant) {
+        if let Some(session) = &self.sessions.current {
+            let queued_bytes = session.sender.get_queued_bytes(Priority::Datagram);
+            self.controller.lock().record_urgent_backlog(now, queued_bytes);
+        }
+    }
+
     /// Acts on what QUIC has taken from a packet of `packet_bytes`. A forged one has no effect.
     pub fn process_packet(
         &mut self,

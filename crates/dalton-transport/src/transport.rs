@@ -126,7 +126,7 @@ impl Transport {
             let links = self.peers.iter().flatten().filter_map(|peer| peer.link.as_ref());
             self.interface_pacer.review_links(now, links.map(|link| link.is_lossy(now)));
         }
-        if self.interface_pacer.is_paced(peer, priority, payload.len()) {
+        if self.interface_pacer.is_paced(now, peer, priority, payload.len()) {
             if self.get_queued_bytes(peer, priority).is_some() {
                 self.interface_pacer.queue_frame(now, peer, priority, payload);
             }
@@ -137,6 +137,12 @@ impl Transport {
             }
         }
         Ok(())
+    }
+
+    /// Until `until`, `Datagram` frames are part of a peak, like urgent ones: they are paced over all links,
+    /// and their backlog enlarges a link's window.
+    pub fn pace_datagrams(&mut self, until: Instant) {
+        self.interface_pacer.paced_until = until;
     }
 
     /// Ends the current session with `peer`, if any. A new one starts by itself.
@@ -269,10 +275,14 @@ impl Transport {
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         buffer.clear();
+        let is_peak = now < self.interface_pacer.paced_until;
         while let Some((peer, frames)) = self.interface_pacer.poll_turn(now, &self.farthest_first.0)
         {
             if let Some(link) = self.update_link(peer) {
                 frames.into_iter().for_each(|(priority, it)| link.queue_frame(now, priority, it));
+                if is_peak {
+                    link.record_peak_backlog(now);
+                }
             }
         }
         loop {

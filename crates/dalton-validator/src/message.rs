@@ -86,9 +86,7 @@ impl PeerMessage {
             Self::Consensus(
                 Message::Batch { .. }
                     | Message::FetchedBatch(_)
-                    | Message::Stream(
-                        StreamMessage::Chunk { .. } | StreamMessage::CompressedChunk(_)
-                    )
+                    | Message::Stream(StreamMessage::Chunk { .. })
             )
         )
     }
@@ -99,6 +97,7 @@ impl PeerMessage {
             self,
             Self::Consensus(Message::Stream(
                 StreamMessage::ForwardedChunk(_)
+                    | StreamMessage::SourceChunk(_)
                     | StreamMessage::RepairRequest(_)
                     | StreamMessage::LastChunk { .. }
             ))

@@ -15,10 +15,15 @@ use super::BatchExchange;
 use crate::account_shares::Headroom;
 use crate::allowance::Allowance;
 use crate::batch_builder::FlowLimits;
-use crate::{AdmissionClass, Environment};
+use crate::{Action, AdmissionClass, Environment};
 
 /// More due bids than this are flushed at once, because a slow link needs the whole window for them.
 const MAX_DEFERRED_BID_BYTES: u64 = 8 << 10;
+/// With more uncommitted bids, the regular chunks are paced too. Their bursts would overflow a short queue
+/// at the interface, and the transport would slow the links before the bid slots open.
+const MAX_UNPACED_BID_BYTES: u64 = 32 << 10;
+/// It lasts beyond the next tick.
+const PEAK_PACING_DURATION: Duration = Duration::from_millis(200);
 /// Saturated links can be reserved for bids this long before a cutoff. Transfers leave their queues in
 /// the time until the bid slots open.
 const LINK_RESERVATION_MS: u64 = BID_SLOT_WINDOW_MS + 300;
@@ -71,6 +76,9 @@ impl BatchExchange {
     pub fn update_flow_control(&mut self, env: &mut Environment, work_delay: Duration) {
         self.flow.processing.update_limit(&env.identity.context, env.now.monotonic, work_delay);
         self.flow.update_shortage(env.now.monotonic, work_delay);
+        if self.builder.sum_uncommitted_bid_bytes() > MAX_UNPACED_BID_BYTES {
+            env.outbox.push_action(Action::PaceDatagrams(PEAK_PACING_DURATION));
+        }
         let max_deferred_bytes = if self.flow.is_saturated() { 0 } else { MAX_DEFERRED_BID_BYTES };
         if self.builder.get_due_bid_bytes() > max_deferred_bytes {
             env.timers.schedule(Timer::FlushBids, env.now.monotonic);

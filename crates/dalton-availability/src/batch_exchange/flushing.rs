@@ -14,7 +14,7 @@ use crate::batch_builder::{BatchContents, MAX_BID_BURST_BYTES, is_due};
 use crate::dissemination::{FlushedBatch, StreamKind};
 use crate::timing::{
     BID_WINDOW_MARGIN, CLOCK_SPREAD_MARGIN, FLUSH_MARGINS, MAX_SLOT_LEAD_MS, MAX_SLOT_WAIT_MS,
-    MAX_TIMELY_COMMIT_LAG_MS, MIN_BID_RESERVATION_MS, REPETITION_MARGIN,
+    MAX_TIMELY_COMMIT_LAG_MS, MIN_BID_RESERVATION_MS, REPETITION_MARGIN, SOURCE_REPAIR_MARGIN,
 };
 use crate::{Action, AdmissionClass, Environment};
 
@@ -153,13 +153,30 @@ impl BatchExchange {
             .max(SATURATED_BID_FLUSH_DELAY * u32::from(self.flow.is_saturated()))
     }
 
-    /// Spreads the repeated bids evenly over the flushes until [`REPETITION_MARGIN`] before their deadline.
+    /// Returns for how long a reference can still be sent, so that a peer which lacks its source gets that
+    /// by the next cutoff's close.
+    fn find_reference_period(&self, env: &Environment, chain: &impl ChainView) -> Duration {
+        let now_ms = env.now.to_timestamp();
+        let cutoff_ms = chain.get_application().find_next_cutoff(now_ms).unwrap_or(now_ms);
+        let quorum_stake = env.identity.context.validators.get_quorum_stake();
+        let round_trip = env.peers.find_round_trip(env.peers.iter_reachable(), quorum_stake);
+        Duration::from_millis(cutoff_ms.get_ms_since(now_ms.add_ms(CUTOFF_GUARD_MS)))
+            .saturating_sub(round_trip.unwrap_or_default() * 3 / 2 + SOURCE_REPAIR_MARGIN)
+    }
+
+    /// Spreads the repeated bids evenly over the flushes until [`REPETITION_MARGIN`] before their deadline,
+    /// or over those that can still have references.
     fn release_paced_repetitions(&mut self, env: &Environment, chain: &impl ChainView) {
         let now_ms = env.now.to_timestamp();
         let cutoff_ms = chain.get_application().find_next_cutoff(now_ms).unwrap_or(now_ms);
         let remaining = Duration::from_millis(cutoff_ms.get_ms_since(now_ms))
             .saturating_sub(self.flush_leads[0] + REPETITION_MARGIN);
-        let flush_count = 1 + remaining.div_duration_f64(self.get_bid_flush_delay(env)) as u64;
+        let flush_delay = self.get_bid_flush_delay(env);
+        let remaining = match self.find_reference_period(env, chain) {
+            Duration::ZERO => remaining,
+            period => remaining.min(period.saturating_sub(flush_delay)),
+        };
+        let flush_count = 1 + remaining.div_duration_f64(flush_delay) as u64;
         let share_bytes = self.builder.get_repetition_bytes().div_ceil(flush_count);
         let limit_bytes = self.builder.get_due_bid_bytes() + share_bytes;
         self.builder.release_repetitions(limit_bytes.max(MAX_BID_BURST_BYTES));
@@ -218,6 +235,12 @@ impl BatchExchange {
     }
 
     pub fn handle_bid_timer(&mut self, env: &mut Environment, chain: &impl ChainView) {
+        // The transport spreads a batch over one flush delay. After a longer pause, the next batch
+        // would leave faster than its bids have arrived.
+        if self.builder.get_due_bid_bytes() >= MAX_BID_BURST_BYTES && !self.flow.is_saturated() {
+            env.timers
+                .schedule(Timer::FlushBids, env.now.monotonic + self.get_bid_flush_delay(env));
+        }
         self.flush_all_bids(env, chain);
         if self.builder.has_due_bids() {
             self.flush_batches(env, chain);
@@ -300,6 +323,9 @@ impl BatchExchange {
             verifiers,
             kind: stream_kind,
             has_due_bids,
+            // Saturated links have no room for whole repetitions.
+            can_use_references: stream_kind == StreamKind::Bids
+                && (self.flow.is_saturated() || !self.find_reference_period(env, chain).is_zero()),
         };
         self.send_batch(env, flushed);
         env.outbox.push_action(Action::StoreBatch(Arc::clone(&batch)));

@@ -1,114 +1,66 @@
 //! Sending a repeated bid as a reference to the regular chunk that has already carried it.
 //!
-//! At a cutoff's peak, whole repetitions would double an owner's egress. Compression changes no chunk
-//! and no batch: a peer that cannot expand a chunk repairs it like a lost one.
+//! At a cutoff's peak, whole repetitions would double an owner's egress, and the chunks that it signs. So
+//! the chunks of such a batch carry a sequence of [`Part`]s, which is shorter than the size in its id.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{CopyId, Digest, MonotonicTime, Transaction, ValidatorIndex, get_encoded_size};
+use dalton_types::{CopyId, MonotonicTime, Transaction, encode};
 
-use super::message::MAX_PAYLOAD_BYTES;
-use super::store::{ChunkStore, Stream};
-use super::{Chunk, ChunkId, StreamKind};
+use super::store::Stream;
 
 /// A reference could overtake a chunk that has just left, and that passes a relay or the pacer.
 const MIN_SOURCE_AGE: Duration = Duration::from_millis(25);
 
-/// Bytes of a chunk in the owner's regular stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Reference {
-    /// The number of literal bytes between the previous reference and this one.
-    literal_bytes: u16,
-    sequence: u64,
-    offset_bytes: u16,
-    size_bytes: u16,
+/// Bytes of a chunk in the owner's regular stream, which is their *source*.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Reference {
+    pub sequence: u64,
+    pub offset_bytes: u16,
+    pub size_bytes: u16,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CompressedChunk {
-    /// Its `payload` has only the literal bytes.
-    pub(super) chunk: Chunk,
-    references: Vec<Reference>,
-    /// Of the expanded payload. A source may be a relay's forgery, for which the owner must not be blamed.
-    payload_digest: Digest,
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum Part {
+    Literal(Vec<u8>),
+    Reference(Reference),
+}
+
+/// Yields the sequence number of each reference's source.
+pub(super) fn iter_sources(parts: &[Part]) -> impl Iterator<Item = u64> {
+    parts.iter().filter_map(|part| match part {
+        Part::Literal(_) => None,
+        Part::Reference(reference) => Some(reference.sequence),
+    })
+}
+
+/// Returns `None` unless `sources` covers each reference, and the result has `size_bytes`.
+pub(super) fn expand_parts(parts: &[Part], sources: &Stream, size_bytes: usize) -> Option<Vec<u8>> {
+    let mut payload = Vec::with_capacity(size_bytes);
+    for part in parts {
+        let bytes = match part {
+            Part::Literal(bytes) => &bytes[..],
+            Part::Reference(Reference { sequence, offset_bytes, size_bytes }) => {
+                let source = &sources.chunks.get(sequence)?.chunk.payload;
+                source.get(usize::from(*offset_bytes)..)?.get(..usize::from(*size_bytes))?
+            }
+        };
+        if payload.len() + bytes.len() > size_bytes {
+            return None;
+        }
+        payload.extend_from_slice(bytes);
+    }
+    (payload.len() == size_bytes).then_some(payload)
 }
 
 /// A range of a batch's payload that equals the bytes at `offset_bytes` of the regular chunk `sequence`.
 #[derive(Clone, Debug)]
-pub(super) struct Match {
+struct Match {
     range: Range<usize>,
     sequence: u64,
     offset_bytes: usize,
-}
-
-fn get_regular_stream(store: &ChunkStore, owner: ValidatorIndex) -> &Stream {
-    store.get_stream(ChunkId { owner, kind: StreamKind::Regular, sequence: 0 })
-}
-
-impl CompressedChunk {
-    /// Returns `None` unless references save a quarter of the payload. `chunk` starts at `start_bytes` of
-    /// the batch of `matches`.
-    pub(super) fn compress_chunk(
-        chunk: &Chunk,
-        start_bytes: usize,
-        matches: &[Match],
-    ) -> Option<Self> {
-        let end_bytes = start_bytes + chunk.payload.len();
-        let first_index = matches.partition_point(|it| it.range.end <= start_bytes);
-        let (mut payload, mut references, mut cursor) = (Vec::new(), Vec::new(), start_bytes);
-        for source in matches[first_index..].iter().take_while(|it| it.range.start < end_bytes) {
-            let range = source.range.start.max(start_bytes)..source.range.end.min(end_bytes);
-            payload.extend(&chunk.payload[cursor - start_bytes..range.start - start_bytes]);
-            references.push(Reference {
-                literal_bytes: (range.start - cursor).try_into().ok()?,
-                sequence: source.sequence,
-                offset_bytes: (source.offset_bytes + range.start - source.range.start)
-                    .try_into()
-                    .ok()?,
-                size_bytes: range.len().try_into().ok()?,
-            });
-            cursor = range.end;
-        }
-        references.first()?;
-        payload.extend(&chunk.payload[cursor - start_bytes..]);
-        let payload_digest = Digest::hash_bulk(&chunk.payload);
-        let compressed = Self { chunk: Chunk { payload, ..*chunk }, references, payload_digest };
-        (compressed.get_payload_bytes() <= chunk.payload.len() / 4 * 3).then_some(compressed)
-    }
-
-    /// Returns the encoded size of what replaces the payload.
-    pub(super) fn get_payload_bytes(&self) -> usize {
-        self.chunk.payload.len() + get_encoded_size(&(&self.references, self.payload_digest))
-    }
-
-    pub(super) fn get_expanded_bytes(&self) -> usize {
-        let sizes = self.references.iter().map(|reference| usize::from(reference.size_bytes));
-        self.chunk.payload.len() + sizes.sum::<usize>()
-    }
-
-    /// Returns the chunk with the payload that the references yield, or `None` if one has no source. The
-    /// owner's bucket pays for the result, so that must not be smaller than this form. Check it with [`Self::matches_digest`].
-    pub(super) fn expand_chunk(&self, store: &ChunkStore) -> Option<Arc<Chunk>> {
-        let sources = &get_regular_stream(store, self.chunk.id.owner).chunks;
-        let (mut parts, mut literals) = (Vec::new(), &self.chunk.payload[..]);
-        for reference in &self.references {
-            let literal = literals.split_off(..usize::from(reference.literal_bytes))?;
-            let source = &sources.get(&reference.sequence)?.chunk.payload;
-            let source = source.get(reference.offset_bytes.into()..)?;
-            parts.extend([literal, source.get(..reference.size_bytes.into())?]);
-        }
-        parts.push(literals);
-        (self.get_payload_bytes()..=MAX_PAYLOAD_BYTES)
-            .contains(&self.get_expanded_bytes())
-            .then(|| Arc::new(Chunk { payload: parts.concat(), ..self.chunk }))
-    }
-
-    pub(super) fn matches_digest(&self, expanded: &Chunk) -> bool {
-        Digest::hash_bulk(&expanded.payload) == self.payload_digest
-    }
 }
 
 /// Where a bid starts in the regular stream, unless the chunk size has changed since.
@@ -165,15 +117,44 @@ impl BidIndex {
         self.positions.retain(|_, position| now < position.recorded_at + max_age);
     }
 
-    /// Returns the matches in `payload`, the concatenation of `transactions`, in ascending order.
-    pub fn list_matches(
+    /// Returns the encoded parts of `payload`, the concatenation of `transactions`, if they are shorter.
+    /// Marks the chunks of `sources` that they refer to.
+    pub fn compress_payload(
         &self,
         now: MonotonicTime,
-        (store, owner): (&ChunkStore, ValidatorIndex),
+        sources: &mut Stream,
+        transactions: &[Transaction],
+        payload: &[u8],
+    ) -> Option<Vec<u8>> {
+        let (mut parts, mut end_bytes) = (Vec::new(), 0);
+        let create_literal =
+            |bytes: &[u8]| (!bytes.is_empty()).then(|| Part::Literal(bytes.into()));
+        for source in self.list_matches(now, sources, transactions, payload) {
+            parts.extend(create_literal(&payload[end_bytes..source.range.start]));
+            parts.push(Part::Reference(Reference {
+                sequence: source.sequence,
+                offset_bytes: source.offset_bytes.try_into().ok()?,
+                size_bytes: source.range.len().try_into().ok()?,
+            }));
+            end_bytes = source.range.end;
+        }
+        parts.first()?;
+        parts.extend(create_literal(&payload[end_bytes..]));
+        let encoding = Some(encode(&parts)).filter(|encoding| encoding.len() < payload.len())?;
+        for sequence in iter_sources(&parts) {
+            sources.chunks.get_mut(&sequence)?.is_source = true;
+        }
+        Some(encoding)
+    }
+
+    /// Returns the matches in ascending order.
+    fn list_matches(
+        &self,
+        now: MonotonicTime,
+        sources: &Stream,
         transactions: &[Transaction],
         payload: &[u8],
     ) -> Vec<Match> {
-        let sources = &get_regular_stream(store, owner).chunks;
         let mut matches: Vec<Match> = Vec::new();
         for (id, mut rest) in iter_bid_ranges(transactions) {
             let Some(&BidPosition { mut sequence, mut offset_bytes, .. }) = self.positions.get(&id)
@@ -181,7 +162,7 @@ impl BidIndex {
                 continue;
             };
             while !rest.is_empty()
-                && let Some(stored) = sources.get(&sequence)
+                && let Some(stored) = sources.chunks.get(&sequence)
                 && stored.received_at + MIN_SOURCE_AGE <= now
                 && stored.received_at + 2 * self.queue_delay <= self.sampled_at
                 && let Some(source) = stored.chunk.payload.get(offset_bytes..)

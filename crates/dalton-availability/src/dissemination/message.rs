@@ -10,7 +10,7 @@ use dalton_types::{
     ValidatorMask,
 };
 
-use super::{CompressedChunk, Receipt, ReceiptRequest};
+use super::{Receipt, ReceiptRequest};
 
 /// The encoded size of a peer message with an empty chunk that ends no batch.
 pub(super) const CHUNK_OVERHEAD_BYTES: usize = 100;
@@ -123,8 +123,8 @@ pub enum StreamMessage {
     AcceptedRelays(ValidatorMask),
     ReceiptRequest(ReceiptRequest),
     Receipt(Receipt),
-    /// From the chunk's owner, in place of [`Self::Chunk`].
-    CompressedChunk(Arc<CompressedChunk>),
+    /// The owner's answer to a request for a regular chunk that a batch of bids refers to.
+    SourceChunk(Arc<Chunk>),
 }
 
 impl StreamMessage {
@@ -133,11 +133,12 @@ impl StreamMessage {
             Self::AcceptedRelays(_) => Priority::Control,
             Self::LastChunk { is_reliable: true, .. } => Priority::Bulk,
             Self::Chunk { chunk, .. } | Self::ForwardedChunk(chunk) => chunk.id.get_priority(),
-            Self::CompressedChunk(compressed) => compressed.chunk.id.get_priority(),
             // It must not overtake the chunks that it announces.
             Self::LastChunk { id, .. } => id.get_priority(),
             Self::ReceiptRequest(_) => Priority::Datagram,
-            Self::RepairRequest(_) | Self::Receipt(_) => Priority::UrgentDatagram,
+            Self::RepairRequest(_) | Self::Receipt(_) | Self::SourceChunk(_) => {
+                Priority::UrgentDatagram
+            }
         }
     }
 }

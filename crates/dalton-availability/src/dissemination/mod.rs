@@ -7,6 +7,7 @@
 mod burst;
 mod compression;
 mod egress_limit;
+mod expansion;
 mod limits;
 mod message;
 mod rate;
@@ -31,7 +32,6 @@ use dalton_types::{
 use serde::{Deserialize, Serialize};
 
 use self::burst::BurstSize;
-pub use self::compression::CompressedChunk;
 use self::egress_limit::EgressLimit;
 use self::limits::PeerLimits;
 pub use self::message::{BatchEnd, Chunk, ChunkId, StreamKind, StreamMessage};
@@ -249,15 +249,7 @@ impl Dissemination {
                     self.events.push_back(StreamEvent::ChunkDiscarded { size_bytes });
                 }
             }
-            StreamMessage::CompressedChunk(compressed) => {
-                if !(is_own(compressed.chunk.id)
-                    && self.accept_compressed_chunk(env, &compressed, received_at))
-                {
-                    let size_bytes = compressed.get_payload_bytes();
-                    self.events.push_back(StreamEvent::ChunkDiscarded { size_bytes });
-                }
-            }
-            StreamMessage::ForwardedChunk(chunk) => {
+            StreamMessage::ForwardedChunk(chunk) | StreamMessage::SourceChunk(chunk) => {
                 self.accept_chunk(env, sender, &chunk, received_at, sender == chunk.id.owner);
             }
             StreamMessage::RepairRequest(ids) => self.handle_repair_request(env, sender, &ids),

@@ -16,7 +16,7 @@ use super::limits::MIN_CHARGE_BYTES;
 use super::message::MAX_PAYLOAD_BYTES;
 use super::store::{StoredChunk, Stream};
 use super::{
-    Chunk, ChunkId, CompressedChunk, Dissemination, StreamEvent, StreamMessage, get_chunk_lifetime,
+    Chunk, ChunkId, Dissemination, StreamEvent, StreamKind, StreamMessage, get_chunk_lifetime,
     send_message,
 };
 use crate::Environment;
@@ -29,6 +29,15 @@ const MAX_SEQUENCE_JUMP: u64 = 4096;
 const MAX_UNVERIFIED_LEAD: u64 = 64;
 /// How much of a gap is repaired after a pause longer than a chunk's lifetime. The rest has expired.
 const MAX_GAP_AFTER_PAUSE: u64 = 16;
+
+/// A batch's payload before it is compared with its id.
+pub(super) struct Assembly {
+    pub payload: Vec<u8>,
+    /// Of the last chunk that it needed.
+    pub received_at: MonotonicTime,
+    /// The unauthenticated ones among those chunks.
+    pub suspects: Vec<ChunkId>,
+}
 
 impl Dissemination {
     /// Returns whether the chunk was stored. `is_answer` is set if the owner sent it on request.
@@ -105,6 +114,7 @@ impl Dissemination {
             is_signature_verified: needs_verification,
             received_at,
             served_at: Default::default(),
+            is_source: false,
         };
         let stream = self.store.get_stream_mut(id);
         stream.insert_chunk(now, stored);
@@ -115,40 +125,10 @@ impl Dissemination {
         self.receive_rates[id.owner.to_usize()].record_bytes(now, chunk.payload.len());
         self.record_delivery(received_at, sender, id, true, is_answer);
         self.assemble_batch(env, id);
+        if id.kind == StreamKind::Regular {
+            self.handle_source(env, id);
+        }
         true
-    }
-
-    /// Returns whether a chunk from its owner was stored. One that cannot be expanded is requested whole.
-    pub(super) fn accept_compressed_chunk(
-        &mut self,
-        env: &mut Environment,
-        compressed: &CompressedChunk,
-        received_at: MonotonicTime,
-    ) -> bool {
-        let (id, now) = (compressed.chunk.id, env.now.monotonic);
-        self.start_stream(now, id);
-        let size_bytes = compressed.get_expanded_bytes();
-        let limits = &mut self.limits[id.owner.to_usize()];
-        if !limits.can_receive(now, id.kind, size_bytes) {
-            return false;
-        }
-        let expanded = compressed.expand_chunk(&self.store);
-        let authentic = expanded.as_ref().filter(|chunk| compressed.matches_digest(chunk));
-        if authentic.is_some_and(|it| self.accept_chunk(env, id.owner, it, received_at, false)) {
-            return true;
-        }
-        // A small message can cause much copying and hashing, so the owner pays for that too.
-        self.limits[id.owner.to_usize()]
-            .charge_received(now, expanded.as_ref().map_or(0, |_| size_bytes));
-        if authentic.is_none() {
-            tracing::debug!(owner = %id.owner, "a compressed chunk has no valid source");
-            self.handle_last_chunk(env, id);
-            // The repair budget does not apply: uncompressed, the chunk would have been sent anyway.
-            if self.store.get_stream(id).missing.contains_key(&id.sequence) {
-                send_message(env, id.owner, StreamMessage::RepairRequest(vec![id]));
-            }
-        }
-        false
     }
 
     /// Call this when the owner itself names `id`. Only that can start a stream, so that no peer can
@@ -231,7 +211,7 @@ impl Dissemination {
 
     /// Advances the stream of `id` to it, and starts the repair of the absent ones among `sequences`,
     /// newest first, as far as the owner's bucket pays for them.
-    fn track_gap(
+    pub(super) fn track_gap(
         &mut self,
         env: &mut Environment,
         id: ChunkId,
@@ -252,7 +232,7 @@ impl Dissemination {
     }
 
     /// Emits the batch that holds the chunk `id`, if it is complete.
-    fn assemble_batch(&mut self, env: &mut Environment, id: ChunkId) {
+    pub(super) fn assemble_batch(&mut self, env: &mut Environment, id: ChunkId) {
         let stream = self.store.get_stream_mut(id);
         let Some(range) = stream.find_complete_batch(id.sequence) else { return };
         let Some(end) = stream.chunks[range.end()].chunk.end else { return };
@@ -263,25 +243,41 @@ impl Dissemination {
             stream.pending_ends.remove(range.end());
             return;
         }
-        let batch = Batch { id: end.signed_id.id, payload: parts.concat().into() };
+        let mut assembly = Assembly {
+            payload: parts.concat(),
+            received_at: chunks.clone().map(|stored| stored.received_at).max().unwrap_or_default(),
+            suspects: chunks.filter(|it| !it.is_authenticated()).map(|it| it.chunk.id).collect(),
+        };
+        let (end_id, batch_id) = (ChunkId { sequence: *range.end(), ..id }, end.signed_id.id);
+        if id.kind == StreamKind::Bids
+            && assembly.payload.len() < batch_id.size_bytes as usize
+            && !self.expand_batch(env, end_id, batch_id.size_bytes as usize, &mut assembly)
+        {
+            return;
+        }
+        let Assembly { payload, received_at, suspects } = assembly;
+        let batch = Batch { id: batch_id, payload: payload.into() };
         if batch.matches_id() {
             self.events.push_back(StreamEvent::BatchAssembled(ReceivedBatch {
                 batch: Arc::new(batch),
                 signature: end.signed_id.signature,
                 verifiers: end.verifiers,
-                received_at: chunks.map(|stored| stored.received_at).max().unwrap_or_default(),
+                received_at,
             }));
-            stream.pending_ends.remove(range.end());
+            self.store.get_stream_mut(id).pending_ends.remove(range.end());
             return;
         }
-        let unauthenticated = chunks.filter(|stored| !stored.is_authenticated());
-        let suspects: Vec<_> = unauthenticated.map(|stored| stored.chunk.id).collect();
-        if suspects.into_iter().filter(|&id| !self.verify_stored(env, id)).count() == 0 {
+        let forged: Vec<_> =
+            suspects.into_iter().filter(|&it| !self.verify_stored(env, it)).collect();
+        if forged.is_empty() {
             self.reject_owner(env, id.owner, "chunks that do not match their batch id");
+        } else {
+            let sources = forged.iter().filter(|forged| forged.kind != id.kind);
+            self.await_sources(env, end_id, sources.map(|source| source.sequence).collect());
         }
     }
 
-    fn reject_owner(&mut self, env: &Environment, owner: ValidatorIndex, cause: &str) {
+    pub(super) fn reject_owner(&mut self, env: &Environment, owner: ValidatorIndex, cause: &str) {
         log_invalid_message(owner, cause);
         self.rejected_until[owner.to_usize()] = env.now.monotonic + INVALID_STREAM_BACKOFF;
         self.store.remove_owner(owner);

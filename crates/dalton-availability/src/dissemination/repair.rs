@@ -97,9 +97,10 @@ impl Dissemination {
             {
                 continue;
             }
-            // The overdraft bounds own bids, so a peer can at most double what it gets of them.
-            let is_free =
-                is_own && id.kind == StreamKind::Bids && !stored.served_at.contains_key(&sender);
+            // The overdraft bounds own bids, so a peer can at most double what it gets of their chunks.
+            let is_source = stored.is_source;
+            let is_free = ((is_own && id.kind == StreamKind::Bids) || is_source)
+                && !stored.served_at.contains_key(&sender);
             let (chunk, limits) = (Arc::clone(&stored.chunk), &mut self.limits[sender.to_usize()]);
             if !is_free
                 && !limits.try_charge_repair(
@@ -112,7 +113,9 @@ impl Dissemination {
                 return;
             }
             stored.served_at.insert(sender, now);
-            if self.verify_stored(env, id) {
+            if is_source {
+                send_message(env, sender, StreamMessage::SourceChunk(chunk));
+            } else if self.verify_stored(env, id) {
                 send_message(env, sender, StreamMessage::ForwardedChunk(chunk));
             }
         }

@@ -7,7 +7,7 @@ use dalton_types::{
     Batch, LinkStatus, MonotonicTime, Signature, SignedBatchId, Transaction, ValidatorMask,
 };
 
-use super::compression::{BidIndex, CompressedChunk, Match};
+use super::compression::BidIndex;
 use super::egress_limit::EgressLimit;
 use super::message::{BATCH_END_BYTES, CHUNK_OVERHEAD_BYTES, MAX_PAYLOAD_BYTES};
 use super::rate::RateEstimate;
@@ -43,6 +43,8 @@ pub struct FlushedBatch<'a> {
     pub kind: StreamKind,
     /// Whether it holds bids near their cutoff, which never depend on a relay.
     pub has_due_bids: bool,
+    /// Whether repeated bids may be sent as references, which can cost a peer one more round trip.
+    pub can_use_references: bool,
 }
 
 #[derive(Debug, Default)]
@@ -69,8 +71,6 @@ struct OpenBatch {
     first_sent_at: Option<MonotonicTime>,
     is_relayed: bool,
     is_urgent: bool,
-    /// The repeated bids that may be sent as references.
-    matches: Vec<Match>,
 }
 
 #[derive(Debug)]
@@ -169,7 +169,7 @@ impl ChunkSender {
         flushed: FlushedBatch,
         is_loss_likely: bool,
     ) {
-        let FlushedBatch { batch, transactions, signature, verifiers, kind, has_due_bids } =
+        let FlushedBatch { batch, transactions, signature, verifiers, kind, has_due_bids, .. } =
             flushed;
         let now = env.now.monotonic;
         // The builder may have cut the batch short, and the peers drop the chunks of an old one.
@@ -184,10 +184,15 @@ impl ChunkSender {
         (open.unsent, open.is_urgent) = (batch.payload[open.sent_bytes..].to_vec(), has_due_bids);
         if kind == StreamKind::Regular {
             self.index_bids(env, transactions, |offset| offset.checked_sub(open.sent_bytes));
-        } else if batch.payload.len() as u64 >= MAX_BID_BURST_BYTES {
+        } else if flushed.can_use_references && batch.payload.len() as u64 >= MAX_BID_BURST_BYTES {
             // Fewer bids cost the links little, and so need not depend on an earlier chunk.
-            let source = (&*store, env.identity.index);
-            open.matches = self.bid_index.list_matches(now, source, transactions, &batch.payload);
+            let sources = store.get_regular_stream_mut(env.identity.index);
+            if let Some(parts) =
+                self.bid_index.compress_payload(now, sources, transactions, &batch.payload)
+            {
+                self.output.released_bytes -= (batch.payload.len() - parts.len()) as u64;
+                open.unsent = parts;
+            }
         }
         self.send_full_chunks(env, store, kind, &mut open);
         let mut tail = std::mem::take(&mut open.unsent);
@@ -262,7 +267,6 @@ impl ChunkSender {
         let uses_relays = !open.is_urgent
             && (is_heavy || self.egress_budget_bytes_per_s == 0)
             && affordable_count < recipients.get_count();
-        let start_bytes = open.sent_bytes;
         open.sent_bytes += payload.len();
         open.chunk_count += 1;
         open.first_sent_at.get_or_insert(env.now.monotonic);
@@ -274,14 +278,9 @@ impl ChunkSender {
         let id = ChunkId { owner: env.identity.index, kind, sequence };
         let mut chunk = Chunk { id, uses_relays, end, payload, signature: Signature::ZERO };
         chunk.sign_content(&env.identity.context, env.identity.signer.as_ref());
-        let compressed =
-            CompressedChunk::compress_chunk(&chunk, start_bytes, &open.matches).map(Arc::new);
-        let chunk = Arc::new(chunk);
-        let sent_bytes =
-            compressed.as_ref().map_or(chunk.payload.len(), |it| it.get_payload_bytes());
+        let (sent_bytes, chunk) = (chunk.payload.len(), Arc::new(chunk));
         self.output.sent_bytes += sent_bytes as u64;
-        self.output.released_bytes -= (chunk.payload.len() - sent_bytes) as u64;
-        self.output.direct_chunk_count += usize::from(!uses_relays && compressed.is_none());
+        self.output.direct_chunk_count += usize::from(!uses_relays);
 
         // The end goes directly, so that every peer learns what it lacks whatever its relays do.
         let routes = if uses_relays && end.is_none() {
@@ -299,10 +298,7 @@ impl ChunkSender {
             );
         }
         for Route { recipient, relay_targets } in routes {
-            let message = match compressed.clone() {
-                Some(compressed) => StreamMessage::CompressedChunk(compressed),
-                None => StreamMessage::Chunk { chunk: Arc::clone(&chunk), relay_targets },
-            };
+            let message = StreamMessage::Chunk { chunk: Arc::clone(&chunk), relay_targets };
             send_message(env, recipient, message);
         }
         store.insert_own_chunk(env.now.monotonic, chunk);

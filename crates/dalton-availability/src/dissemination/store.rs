@@ -8,7 +8,7 @@ use std::time::Duration;
 use dalton_types::{MAX_VALIDATOR_COUNT, MonotonicTime, ValidatorIndex};
 
 use super::repair_budget::RepairBudget;
-use super::{Chunk, ChunkId};
+use super::{Chunk, ChunkId, StreamKind};
 
 #[derive(Debug)]
 pub struct StoredChunk {
@@ -18,6 +18,8 @@ pub struct StoredChunk {
     pub received_at: MonotonicTime,
     /// When it was last sent to each peer that requested it.
     pub served_at: BTreeMap<ValidatorIndex, MonotonicTime>,
+    /// Whether it is an own chunk that a batch of bids refers to.
+    pub is_source: bool,
 }
 
 impl StoredChunk {
@@ -46,6 +48,8 @@ pub struct Stream {
     pub repaired: BTreeMap<u64, Repair>,
     /// The stored chunks that end a batch which is not assembled yet.
     pub pending_ends: BTreeSet<u64>,
+    /// By pending end, the regular chunks that a compressed batch waits for.
+    pub awaited_sources: BTreeMap<u64, BTreeSet<u64>>,
     /// The highest sequence number seen. It is `None` until the owner itself has sent one.
     pub last_sequence: Option<u64>,
     /// The highest sequence number that the owner has provably used.
@@ -121,6 +125,7 @@ impl Stream {
             self.missing.remove(&sequence);
             self.repaired.remove(&sequence);
             self.pending_ends.remove(&sequence);
+            self.awaited_sources.remove(&sequence);
             if sequence > self.authenticated_sequence {
                 self.remove_unproven_sequences();
             }
@@ -156,6 +161,10 @@ impl ChunkStore {
         &mut self.0[id.owner.to_usize()][id.kind as usize]
     }
 
+    pub fn get_regular_stream_mut(&mut self, owner: ValidatorIndex) -> &mut Stream {
+        self.get_stream_mut(ChunkId { owner, kind: StreamKind::Regular, sequence: 0 })
+    }
+
     pub fn get_chunk(&self, id: ChunkId) -> Option<&StoredChunk> {
         self.0.get(id.owner.to_usize())?[id.kind as usize].chunks.get(&id.sequence)
     }
@@ -172,6 +181,7 @@ impl ChunkStore {
             is_signature_verified: true,
             received_at: now,
             served_at: Default::default(),
+            is_source: false,
         };
         self.get_stream_mut(id).insert_chunk(now, stored);
     }

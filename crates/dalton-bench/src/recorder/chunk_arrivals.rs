@@ -11,33 +11,34 @@ const RETENTION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct ChunkArrivals {
-    /// Of the first copy of each chunk whose batch is not stored yet.
-    arrivals: BTreeMap<ChunkId, ClockReading>,
+    /// Of the first copy of each chunk whose batch is not stored yet, with the size of its payload.
+    arrivals: BTreeMap<ChunkId, (ClockReading, usize)>,
     /// Each batch's last chunk, and the count of its earlier ones.
     ends: BTreeMap<BatchId, (ChunkId, u32)>,
 }
 
 impl ChunkArrivals {
     pub fn record_chunk(&mut self, chunk: &Chunk, received_at: ClockReading) {
-        self.arrivals.entry(chunk.id).or_insert(received_at);
+        self.arrivals.entry(chunk.id).or_insert((received_at, chunk.payload.len()));
         if let Some(end) = chunk.end {
             self.ends.entry(end.signed_id.id).or_insert((chunk.id, end.earlier_chunk_count));
         }
     }
 
-    /// Returns `None` unless every chunk of the batch has arrived.
+    /// Returns `None` unless every chunk of the batch has arrived. A compressed one needs further chunks.
     pub fn take_arrival(&mut self, id: &BatchId) -> Option<ClockReading> {
         let (last_id, earlier_count) = self.ends.remove(id)?;
-        let mut latest = self.arrivals.remove(&last_id)?;
+        let (mut latest, mut total_bytes) = self.arrivals.remove(&last_id)?;
         for sequence in last_id.sequence.checked_sub(earlier_count.into())?..last_id.sequence {
-            let arrival = self.arrivals.remove(&ChunkId { sequence, ..last_id })?;
+            let (arrival, size_bytes) = self.arrivals.remove(&ChunkId { sequence, ..last_id })?;
             latest = std::cmp::max_by_key(latest, arrival, |reading| reading.monotonic);
+            total_bytes += size_bytes;
         }
-        Some(latest)
+        (total_bytes >= id.size_bytes as usize).then_some(latest)
     }
 
     pub fn remove_expired(&mut self, now: MonotonicTime) {
-        self.arrivals.retain(|_, arrival| now < arrival.monotonic + RETENTION);
+        self.arrivals.retain(|_, (arrival, _)| now < arrival.monotonic + RETENTION);
         self.ends.retain(|_, (last_id, _)| self.arrivals.contains_key(last_id));
     }
 }

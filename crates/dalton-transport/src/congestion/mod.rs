@@ -64,6 +64,8 @@ const COPY_ALLOWANCE_BYTES_PER_S: f64 = 200e3;
 /// size, which is 20 ms at the default rate, `UrgentDatagram` gets a multiple of the default window.
 const MIN_PEAK_BACKLOG_BYTES: usize = 250_000;
 const PEAK_WINDOW_FACTOR: f64 = 4.0;
+/// `Datagram` gets this share of that window, because it carries the bids that are later repeated by reference.
+const PEAK_DATAGRAM_SHARE: f64 = 0.75;
 const PEAK_DURATION: Duration = Duration::from_secs(1);
 
 const LONG_QUEUE_DELAY: Duration = Duration::from_millis(50);
@@ -416,7 +418,7 @@ impl CongestionController {
         let urgent_bytes = datagram_bytes.max(self.get_peak_window_bytes());
         match priority {
             Priority::Bulk => self.bulk_window.size_bytes,
-            Priority::Datagram => datagram_bytes,
+            Priority::Datagram => datagram_bytes.max(PEAK_DATAGRAM_SHARE * urgent_bytes),
             Priority::UrgentDatagram => urgent_bytes,
             Priority::Control => {
                 urgent_bytes

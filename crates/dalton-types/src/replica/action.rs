@@ -47,6 +47,8 @@ pub enum Action<M, T = Infallible> {
     },
     /// Stop reading the connection that delivered the last message, for this long.
     PauseReads(Duration),
+    /// Spread the datagrams for all peers over time, as for a short queue at the interface, for this long.
+    PaceDatagrams(Duration),
     /// Work outside of consensus.
     RunTask(T),
     /// Continuing would be unsafe: exit with this error.
@@ -77,6 +79,7 @@ impl<Inner> Action<Inner> {
                 Action::ServeBatches { recipient, height, ids }
             }
             Self::PauseReads(duration) => Action::PauseReads(duration),
+            Self::PaceDatagrams(duration) => Action::PaceDatagrams(duration),
             Self::Halt { reason } => Action::Halt { reason },
         }
     }

@@ -163,7 +163,15 @@ impl Cluster {
         let Node { env, dissemination, .. } = &mut self.nodes[OWNER];
         dissemination.end_batch(
             env,
-            FlushedBatch { batch, transactions, signature, verifiers, kind, has_due_bids },
+            FlushedBatch {
+                batch,
+                transactions,
+                signature,
+                verifiers,
+                kind,
+                has_due_bids,
+                can_use_references: has_due_bids,
+            },
         );
     }
 

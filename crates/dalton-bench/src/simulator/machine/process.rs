@@ -445,6 +445,11 @@ impl Process {
                     link_requests.push(LinkRequest { peer, priority, operation });
                 }
             }
+            Action::PaceDatagrams(duration) => link_requests.push(LinkRequest {
+                peer: self.state_machine.get_validator().get_identity().index,
+                priority: Priority::Datagram,
+                operation: LinkOperation::PaceDatagrams(duration),
+            }),
             Action::Halt { reason } => hardware.failure = Some(reason),
         }
     }

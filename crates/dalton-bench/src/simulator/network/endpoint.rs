@@ -90,6 +90,7 @@ impl Endpoint {
             LinkOperation::SendFrame(payload) => {
                 self.transport.send_frame(now, peer, priority, payload)?
             }
+            LinkOperation::PaceDatagrams(duration) => self.transport.pace_datagrams(now + duration),
             LinkOperation::PauseReads(duration) => {
                 self.transport.pause_reads(peer, priority, now + duration)
             }

@@ -45,4 +45,6 @@ pub struct LinkRequest {
 pub enum LinkOperation {
     SendFrame(Bytes),
     PauseReads(Duration),
+    /// For all peers.
+    PaceDatagrams(Duration),
 }
