@@ -9,7 +9,7 @@ from typing import IO
 
 import pytest
 
-from dalton_ledger import Client, save_key
+from dalton_ledger import Client, Committed, save_key
 from dalton_ledger.operations import Transfer
 
 from .cluster import DALTON, DAY_MS, Cluster, start_cluster
@@ -141,8 +141,10 @@ def test_restore_names_the_cause_of_a_failed_write(tmp_path: Path) -> None:
         start_cluster(tmp_path, "--validators=1", "--archives=1") as cluster,
         Client(cluster.genesis, cluster.endpoints, key=cluster.bob, timeout_s=120) as client,
     ):
-        transfers = [Transfer(cluster.alice.account, 1)] * 15_000
-        client.submit_transactions(client.sign_transactions(cluster.bob, transfers))
+        transfers, committed_count = [Transfer(cluster.alice.account, 1)] * 5000, 0
+        while committed_count < 15_000:
+            outcomes = client.submit_transactions(client.sign_transactions(cluster.bob, transfers))
+            committed_count += sum(isinstance(outcome, Committed) for outcome in outcomes)
         wait_for_archives(cluster, client.get_height())
     shutil.rmtree(cluster.directory / "validator-0/data")
     # The limit admits the files of the write-ahead log, and Python ignores SIGXFSZ.

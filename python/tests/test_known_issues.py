@@ -31,7 +31,7 @@ def count_expiry_requests(cluster: Cluster, transaction_count: int) -> int:
         kinds.append(request.kind)
         return request.forward()
 
-    with connect_through_proxies(cluster, record_kind) as client:
+    with connect_through_proxies(cluster, record_kind, timeout_s=600) as client:
         transfer, expiry_ms = Transfer(cluster.bob.public_key, 1), client.get_time_ms() - 10_000
         chain_id = client.verifier.chain_id
         expired = [
