@@ -346,6 +346,12 @@ impl Validators {
         let failure = match self.query_archive(endpoint, query).await {
             Ok(Reply::Failed(QueryError::NotRetained)) => return ArchiveAnswer::NotHeld,
             Ok(Reply::Failed(QueryError::Denied(Denial::KeyRequired)))
+                if matches!(query, Query::Block { .. })
+                    && self.authenticator.handle_entries_denial(started_at) =>
+            {
+                return ArchiveAnswer::Unknown;
+            }
+            Ok(Reply::Failed(QueryError::Denied(Denial::KeyRequired)))
                 if self.authenticator.reader.get().is_some() && endpoint.is_url() =>
             {
                 return ArchiveAnswer::Denied(Denial::ArchiveKeyRequired);

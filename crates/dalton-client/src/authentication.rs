@@ -12,7 +12,9 @@ use tokio::time::Instant;
 use crate::configurations::exchange_query;
 use crate::connection::{Connection, ConnectionError, Transport};
 use crate::link::lock_mutex;
-use crate::protocol::{Audience, MAX_TOKEN_LIFETIME_MS, Query, ReadToken, Reply};
+use crate::protocol::{
+    Audience, MAX_TOKEN_LIFETIME_MS, Query, ReadToken, Reply, Request, Requirement,
+};
 use crate::verifier::{Verifier, VerifyError};
 use crate::{Endpoint, SharedConfigurations};
 
@@ -33,6 +35,8 @@ pub(crate) struct Authenticator {
     http_ports: Mutex<HashMap<String, HttpPort>>,
     /// The time and the error of the last token that `reader` has failed to sign.
     signing_failure: Mutex<Option<(Instant, String)>>,
+    /// When a node first required a key for a block's entries, as those of 0.5.0 do.
+    entries_denied_at: OnceLock<Instant>,
 }
 
 #[derive(Default)]
@@ -48,8 +52,15 @@ struct HttpPort {
 impl Authenticator {
     pub fn new(configurations: SharedConfigurations, reader: Option<Arc<dyn Signer>>) -> Self {
         let reader = reader.map_or_else(OnceLock::new, OnceLock::from);
-        let (archive_keys, http_ports, signing_failure) = Default::default();
-        Self { configurations, reader, archive_keys, http_ports, signing_failure }
+        let (archive_keys, http_ports, signing_failure, entries_denied_at) = Default::default();
+        Self {
+            configurations,
+            reader,
+            archive_keys,
+            http_ports,
+            signing_failure,
+            entries_denied_at,
+        }
     }
 
     /// Fails if the address or the ledger has another key than `key` for `endpoint`. The ledger has
@@ -86,6 +97,23 @@ impl Authenticator {
     /// Returns whether tokens should be signed only for requests that need one.
     pub fn is_reader_blocking(&self) -> bool {
         self.reader.get().is_some_and(|reader| reader.is_blocking())
+    }
+
+    pub fn needs_token(&self, request: &Request) -> bool {
+        match request {
+            Request::Query { query: Query::Block { include_entries: true, .. }, .. }
+            | Request::StreamBlocks { include_entries: true, .. } => {
+                self.entries_denied_at.get().is_some()
+            }
+            _ => request.get_requirement() != Requirement::Public,
+        }
+    }
+
+    /// Records that a node requires a key for a block's entries. Returns whether a request that
+    /// started at `started_at` lacked a token that its repetition will have.
+    pub fn handle_entries_denial(&self, started_at: Instant) -> bool {
+        self.reader.get().is_some()
+            && *self.entries_denied_at.get_or_init(Instant::now) >= started_at
     }
 
     /// A link sends its queries without a token if signing fails, so that its submissions continue.

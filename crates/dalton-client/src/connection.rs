@@ -16,7 +16,7 @@ use crate::authentication::Authenticator;
 use crate::http::{self, HttpReader, HttpWriter, describe_error_chain};
 use crate::protocol::{
     Audience, FrameReader, HandshakeError, Hello, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES,
-    ProtocolError, ReadToken, Request, Requirement, Response, append_frame, encode_frame,
+    ProtocolError, ReadToken, Request, Response, append_frame, encode_frame,
 };
 use crate::resolver::Resolver;
 use crate::tls::{ClientTls, export_session_id, start_node_key_session};
@@ -160,19 +160,23 @@ async fn write_and_flush(
 }
 
 /// Moves the requests that need a token from `frames` to the end of `private_frames`.
-pub(crate) async fn move_private_frames(frames: &mut Vec<u8>, private_frames: &mut Vec<u8>) {
+pub(crate) async fn move_private_frames(
+    authenticator: &Authenticator,
+    frames: &mut Vec<u8>,
+    private_frames: &mut Vec<u8>,
+) {
     let all_frames = std::mem::take(frames);
     let mut requests = FrameReader::new(&all_frames[..], MAX_REQUEST_BYTES);
     while let Ok(request) = requests.read_frame::<Request>().await {
-        let is_public = request.get_requirement() == Requirement::Public;
+        let is_public = !authenticator.needs_token(&request);
         append_frame(if is_public { frames } else { private_frames }, &request);
     }
 }
 
-async fn needs_token(frames: &[u8]) -> bool {
+async fn needs_token(authenticator: &Authenticator, frames: &[u8]) -> bool {
     let mut requests = FrameReader::new(frames, MAX_REQUEST_BYTES);
     while let Ok(request) = requests.read_frame::<Request>().await {
-        if request.get_requirement() != Requirement::Public {
+        if authenticator.needs_token(&request) {
             return true;
         }
     }
@@ -183,7 +187,7 @@ impl Writer {
     pub async fn write_frames(&mut self, frames: &[u8]) -> std::io::Result<()> {
         let mut token = None;
         if let Some((audience, authenticator)) = self.find_anonymous_session()
-            && (!authenticator.is_reader_blocking() || needs_token(frames).await)
+            && (!authenticator.is_reader_blocking() || needs_token(&authenticator, frames).await)
         {
             token = authenticator.sign_token(audience).await?;
         }

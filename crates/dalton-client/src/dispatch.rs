@@ -166,7 +166,7 @@ async fn write_requests(
         if let Some((audience, authenticator)) = writer.find_anonymous_session()
             && authenticator.is_reader_blocking()
         {
-            move_private_frames(&mut frames, &mut private_frames).await;
+            move_private_frames(&authenticator, &mut frames, &mut private_frames).await;
             if !private_frames.is_empty() && signing.is_empty() {
                 signing.spawn(async move { authenticator.sign_token(audience).await.ok()? });
             }

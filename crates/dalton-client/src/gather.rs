@@ -213,6 +213,9 @@ impl Validators {
                             }
                             // The next attempt has a new token.
                             QueryError::Denied(Denial::TokenExpired) => {}
+                            QueryError::Denied(Denial::KeyRequired)
+                                if matches!(query, Query::Block { .. })
+                                    && self.authenticator.handle_entries_denial(started_at) => {}
                             QueryError::Denied(denial) => {
                                 let failure = self.authenticator.find_signing_failure(started_at);
                                 if let (Denial::KeyRequired, Some(error)) = (denial, failure) {

@@ -21,7 +21,7 @@ use crate::link::lock_mutex;
 use crate::protocol::{
     FrameReader, HTTP_QUERY_PATH, HTTP_SUBMISSION_PATH, Hello, MAX_HTTP_BODY_BYTES,
     MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, NODE_KEY_HEADER, NODE_TIME_HEADER, ProtocolError,
-    Request, Requirement, Response, TOKEN_HEADER, append_frame, encode_frame,
+    Request, Response, TOKEN_HEADER, append_frame, encode_frame,
 };
 use crate::tls::ClientTls;
 use crate::tls_verifier::find_certificate_error;
@@ -170,7 +170,6 @@ impl RequestGroup {
         }
         self.request_count += 1;
         self.has_stream |= request.is_stream();
-        self.needs_token |= request.get_requirement() != Requirement::Public;
         true
     }
 }
@@ -189,6 +188,8 @@ impl HttpWriter {
                 self.0.start_exchange(std::mem::replace(group, next_group));
                 group.add_request(&request);
             }
+            let authenticator = self.0.target.transport.authenticator.as_ref();
+            group.needs_token |= authenticator.is_some_and(|it| it.needs_token(&request));
         }
         // Submissions come first, so that they get the open connection.
         for group in groups.into_iter().rev().filter(|group| group.request_count > 0) {

@@ -161,6 +161,7 @@ impl Follower {
         let context = self.validators.get_context();
         let (first_height, include_entries) = (self.next_height, self.include_entries);
         let request = Request::StreamBlocks { request_id: 0, first_height, include_entries };
+        let started_at = Instant::now();
         let mut connection =
             self.validators.open_unless_stalled(endpoint, transport, &request).await?;
         // Waiting uses the allowance up and block time restores it. A timeout per block would let
@@ -186,7 +187,13 @@ impl Follower {
             let block = match response {
                 Response::Reply { reply: Reply::Block(block), .. } => block,
                 Response::Reply { reply: Reply::Failed(error), .. } => {
-                    return Err(StreamError::Query(error));
+                    let is_retried = error == QueryError::Denied(Denial::KeyRequired)
+                        && self.validators.authenticator.handle_entries_denial(started_at);
+                    return Err(StreamError::Query(if is_retried {
+                        QueryError::Unavailable
+                    } else {
+                        error
+                    }));
                 }
                 Response::Closing { reason } => Err(ConnectionError::from_closing(&reason))?,
                 _ => Err(VerifyError::Response("a block stream holds another kind of frame"))?,
