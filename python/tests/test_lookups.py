@@ -18,6 +18,7 @@ from dalton_ledger import (
     NotFoundError,
     Pending,
     PrivateKey,
+    Transaction,
     TransactionError,
     UnavailableError,
     Undetermined,
@@ -27,6 +28,7 @@ from dalton_ledger.operations import CreateAuction, Transfer
 from .chain import AUDIT_GENESIS
 from .cluster import BID_LADDER, DAY_MS, Cluster, create_terms, start_cluster
 from .proxy import (
+    FAILED,
     HISTORY_KINDS,
     NOT_RETAINED,
     QUERY_UNAVAILABLE,
@@ -35,6 +37,7 @@ from .proxy import (
     create_frozen_node,
     start_proxy,
 )
+from .readers import connect_reader, prune_history, wait_for_archives
 from .test_byzantine import edit_status, sign_lie
 from .test_faults import set_stake
 
@@ -115,6 +118,56 @@ def test_expired_id_is_requested_once(cluster: Cluster) -> None:
         assert client.get_transaction(expired_id) == Expired()
         is_pruned.set()
         assert client.get_transaction(expired_id) == Expired()
+
+
+@pytest.fixture(scope="module")
+def archived_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with start_cluster(tmp_path_factory.mktemp("archived"), "--archives", 1) as started_cluster:
+        yield started_cluster
+
+
+def sign_expired_transfers(cluster: Cluster, count: int) -> list[Transaction]:
+    """Returns once the archives hold the block that proves the expiry."""
+    with Client(cluster.genesis, cluster.endpoints, key=cluster.alice, timeout_s=120) as client:
+        committed = client.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
+        wait_for_archives(cluster, committed.height)
+        chain_id, expiry_ms = client.verifier.chain_id, committed.time_ms - 10_000
+    transfer = Transfer(cluster.bob.account, 1)
+    return [Transaction.sign(cluster.alice, chain_id, transfer, expiry_ms) for _ in range(count)]
+
+
+def deny_anonymous_entries(request: Request) -> Iterable[bytes]:
+    """Answers as a node of 0.5.0, after the validators have pruned every block."""
+    has_entries = request.kind in ("block", "stream") and request.content[-1]
+    if has_entries and not request.headers:
+        return request.create_reply(FAILED + b"\4\0")
+    return prune_history(request)
+
+
+def test_expiry_is_proven_by_nodes_that_require_a_key_for_entries(
+    archived_cluster: Cluster,
+) -> None:
+    expired = sign_expired_transfers(archived_cluster, 1)
+    with connect_reader(archived_cluster, archived_cluster.alice, deny_anonymous_entries) as reader:
+        assert reader.submit_transactions(expired) == [Expired()]
+
+
+def test_list_shares_a_scan_if_pruning_starts_during_it(archived_cluster: Cluster) -> None:
+    is_pruned, stream_count = threading.Event(), 0
+
+    def prune_after_submission(request: Request) -> Iterable[bytes]:
+        nonlocal stream_count
+        if request.kind == "submit":
+            is_pruned.set()
+        elif request.kind == "stream" and request.upstream.validator is None:
+            stream_count += 1
+            time.sleep(1)
+        return prune_history(request) if is_pruned.is_set() else request.forward()
+
+    expired = sign_expired_transfers(archived_cluster, 60)
+    with connect_reader(archived_cluster, archived_cluster.alice, prune_after_submission) as reader:
+        assert reader.submit_transactions(expired) == [Expired()] * len(expired)
+    assert 0 < stream_count < 30
 
 
 def test_dropped_auction_is_found_at_its_only_holder(cluster: Cluster, client: Client) -> None:

@@ -32,6 +32,7 @@ const MAX_CONCURRENT_LOOKUPS: usize = 60;
 const LOOKUP_BYTES: u64 = 300;
 /// While nothing commits, lookups still find the transactions that have.
 const NEW_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const PRUNING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Transactions with their indexes in the caller's list.
@@ -71,11 +72,8 @@ impl Client {
             let undecided = submission.scan_expired(expired).await;
             submission.send_queue(submission.look_up_expired(undecided).await, false).await;
         };
-        let submit_overdue = async {
-            let undecided = submission.decide_pruned(overdue).await;
-            submission.send_queue(submission.scan_expired(undecided).await, false).await;
-        };
-        let submit_both = async { tokio::join!(submit_current, submit_overdue) };
+        let submit_both =
+            async { tokio::join!(submit_current, submission.decide_overdue(overdue)) };
         match options.deadline {
             Some(deadline) => timeout_at(deadline.into(), submit_both).await.unwrap_or_default(),
             None => submit_both.await,
@@ -204,7 +202,34 @@ impl BulkSubmission<'_> {
         undecided
     }
 
-    /// Returns the transactions that the validators can still decide.
+    /// Starts again if validators prune meanwhile, or each transaction would need a scan of its own.
+    async fn decide_overdue(&self, mut overdue: Queue) {
+        loop {
+            overdue = self.scan_expired(self.decide_pruned(overdue).await).await;
+            tokio::select! {
+                _ = self.send_queue(overdue.clone(), false) => return,
+                () = self.wait_for_pruning(&overdue) => {}
+            }
+            let results = lock_mutex(&self.results);
+            overdue.retain(|&(index, _)| results[index].is_none());
+        }
+    }
+
+    /// Returns once the first undecided transaction of `sorted_queue` is pruned.
+    async fn wait_for_pruning(&self, sorted_queue: &Queue) {
+        loop {
+            sleep(PRUNING_CHECK_INTERVAL).await;
+            let first = {
+                let results = lock_mutex(&self.results);
+                sorted_queue.iter().find(|it| results[it.0].is_none()).map(|it| it.1.get_id())
+            };
+            if self.client.get_validators().count_pruned_ids(first.as_slice()).await == Some(1) {
+                return;
+            }
+        }
+    }
+
+    /// Returns the transactions that the validators can still decide, sorted by id.
     async fn decide_pruned(&self, mut overdue: Queue) -> Queue {
         let validators = self.client.get_validators();
         overdue.make_contiguous().sort_by_key(|(_, transaction)| transaction.get_id());

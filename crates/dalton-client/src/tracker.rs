@@ -1,6 +1,6 @@
 //! Drives the [`Submitter`]: holds the transactions and their callers, and performs its actions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -10,7 +10,7 @@ use dalton_types::{
 };
 use foldhash::HashMap;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::hedge_limiter::HedgeLimiter;
@@ -63,7 +63,7 @@ struct Table {
     armed_at: Option<Instant>,
     /// Transactions that may be expired, earliest expiry first, and those being looked up.
     queued_lookups: BTreeSet<TransactionId>,
-    running_lookups: BTreeSet<TransactionId>,
+    running_lookups: BTreeMap<TransactionId, AbortHandle>,
     /// Delivered after the lock is released.
     results: Vec<(Waiter, SubmitResult)>,
 }
@@ -104,6 +104,12 @@ impl Tracker {
                     submitter.cancel_submission(request_id);
                     table.remove_entry(request_id);
                 }
+            }
+            // Its scan would delay those of other callers.
+            if !table.request_ids.contains_key(&id)
+                && let Some(lookup) = table.running_lookups.remove(&id)
+            {
+                lookup.abort();
             }
         });
     }
@@ -261,8 +267,9 @@ impl Tracker {
                 while table.running_lookups.len() < MAX_CONCURRENT_LOOKUPS
                     && let Some(id) = table.queued_lookups.pop_first()
                 {
-                    table.running_lookups.insert(id);
-                    lookups.spawn(self.clone().resolve_expiry(id));
+                    table
+                        .running_lookups
+                        .insert(id, lookups.spawn(self.clone().resolve_expiry(id)));
                 }
                 let timer_at = table.get_timer_deadline(&self.validators, submitter);
                 *table.armed_at.insert(timer_at.unwrap_or(Instant::now() + IDLE_TIMER_INTERVAL))
@@ -369,7 +376,8 @@ impl Table {
                 Action::Probe(validator) => validators.get_link(validator).queue_probe(false),
                 Action::LookUp(request_id) => {
                     let id = self.entries.get(&request_id).map(|entry| entry.transaction.get_id());
-                    self.queued_lookups.extend(id.filter(|id| !self.running_lookups.contains(id)));
+                    self.queued_lookups
+                        .extend(id.filter(|id| !self.running_lookups.contains_key(id)));
                 }
                 Action::Refuse { request_id, refusal } => {
                     let Some(entry) = self.entries.get(&request_id) else { continue };
