@@ -13,7 +13,9 @@ use dalton_client::SharedConfigurations;
 use dalton_network::{Network, NetworkConfig, NetworkEvent, bind_udp_socket};
 use dalton_storage::read_validator_index;
 use dalton_sync::{MAX_CONFIGURATIONS_PER_MESSAGE, SyncMessage, SyncRequest};
-use dalton_types::{ChainContext, ConfigurationChain, PrivateKey, Signer};
+use dalton_types::{
+    ChainContext, Configuration, ConfigurationChain, PrivateKey, Signer, Stake, ValidatorEntry,
+};
 use dalton_validator::PeerMessage;
 
 use crate::error::describe_system_error;
@@ -22,6 +24,8 @@ use crate::peers::send_message;
 use crate::{NodeConfig, NodeError};
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a key without an index waits for each relayed proof.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ProofExchange<'a> {
     pub config: &'a NodeConfig,
@@ -56,7 +60,7 @@ impl ProofExchange<'_> {
         let index = chain.get_latest().validators.find_index(&public_key);
         let Some(index) = index.or_else(|| read_validator_index(&self.config.data_directory))
         else {
-            return Ok(());
+            return self.receive_relayed_proofs(configurations);
         };
         let Some(context) = replace_keys(chain.get_latest(), [(index, public_key)]) else {
             return Ok(());
@@ -93,6 +97,36 @@ impl ProofExchange<'_> {
             send_message(&network.get_sender(), Some(peer), &message);
         }
         Ok(())
+    }
+
+    /// Listens as the only validator of a set, so it dials nobody. The proof relay then downloads
+    /// from the validators that dial its address.
+    fn receive_relayed_proofs(
+        &self,
+        configurations: &SharedConfigurations,
+    ) -> Result<(), NodeError> {
+        let (latest, public_key) = (configurations.get_latest(), self.private_key.get_public_key());
+        let entry = ValidatorEntry { public_key, stake: Stake(1), addresses: None };
+        let configuration =
+            Configuration { validators: vec![Some(entry)], ..latest.get_configuration() };
+        let Ok(context) = latest.create_successor(latest.epoch, configuration) else {
+            return Ok(());
+        };
+        let addresses = vec![self.config.peer_listen_address.to_string()];
+        let (network, events) = self.connect_peers(Arc::new(context), addresses)?;
+        loop {
+            let (chain, deadline) = (configurations.get_chain(), Instant::now() + RELAY_TIMEOUT);
+            network.set_configuration_proofs(chain.get_proofs());
+            while configurations.get_chain().get_proofs().len() == chain.get_proofs().len() {
+                match events.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+                    Ok(NetworkEvent::ConfigurationProof(proof)) => {
+                        drop(configurations.append_proofs(&[*proof]))
+                    }
+                    Ok(_) => {}
+                    Err(_) => return Ok(()),
+                }
+            }
+        }
     }
 
     /// The events end after [`EXCHANGE_TIMEOUT`]. The frames' permits bound their queue.

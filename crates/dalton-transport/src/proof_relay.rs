@@ -4,6 +4,9 @@
 //! and neither side need be a quorum. So a validator keeps asking each peer without a session for the
 //! proof of the next configuration. A proof is public and verifies itself, so the packets are plaintext.
 //!
+//! A request for a later proof shows that its source holds the next one. If no peer has that address,
+//! the validator asks the source, because on an empty disk it may know no running validator.
+//!
 //! **No release may change these packets.** `docs/network.md` has their bytes.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +26,8 @@ const PEERS_PER_TICK: usize = 4;
 const WINDOW_CHUNK_COUNT: u8 = 16;
 /// For each peer's addresses, and for all other addresses together.
 const ANSWERS_PER_S: f64 = 256.0;
+/// After this, an incomplete download from an unknown address yields to another.
+const UNKNOWN_SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Header {
@@ -58,9 +63,49 @@ struct Download {
     chunks: Vec<Option<Vec<u8>>>,
 }
 
+impl Download {
+    fn new(nonces: &mut blake3::OutputReader) -> Self {
+        let mut nonce = [0; 8];
+        nonces.fill(&mut nonce);
+        Self { nonce: u64::from_le_bytes(nonce), chunks: Vec::new() }
+    }
+
+    /// Returns `None` unless the chunk is new.
+    fn insert_chunk(&mut self, header: Header, chunk: &[u8]) -> Option<()> {
+        // A chunk causes a further request, which must not be larger.
+        if chunk.len() < CHUNK_BYTES && header.chunk_index != header.chunk_count - 1 {
+            return None;
+        }
+        if self.chunks.is_empty() {
+            self.chunks.resize(header.chunk_count.into(), None);
+        }
+        let slot =
+            self.chunks.get_mut(usize::from(header.chunk_index)).filter(|it| it.is_none())?;
+        *slot = Some(chunk.to_vec());
+        Some(())
+    }
+
+    fn is_missing(&self, chunk_index: u8) -> bool {
+        self.chunks.get(usize::from(chunk_index)).is_none_or(Option::is_none)
+    }
+
+    fn assemble_proof(&self) -> Option<Vec<u8>> {
+        let chunks: Option<Vec<_>> = self.chunks.iter().map(Option::as_deref).collect();
+        Some(chunks?.concat())
+    }
+
+    /// Requests the proof that follows `proofs`.
+    fn encode_request(&self, proofs: &[Bytes], chunk_index: u8) -> Vec<u8> {
+        let configuration_number = proofs.len() as u64 + 1;
+        let header =
+            Header { nonce: self.nonce, configuration_number, chunk_index, chunk_count: 0 };
+        header.encode_packet(&[0; CHUNK_BYTES])
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum RelayOutput {
-    /// A packet for the source of the request.
+    /// A packet for the source of the received one, and no larger.
     Answer(Vec<u8>),
     /// The unverified encoding of the next [`dalton_types::ConfigurationProof`].
     Proof(Vec<u8>),
@@ -72,6 +117,9 @@ pub struct ProofRelay {
     proofs: Option<Vec<Bytes>>,
     nonces: blake3::OutputReader,
     downloads: BTreeMap<ValidatorIndex, Download>,
+    /// The download from an address of no peer, with the time of its last progress. It stays after
+    /// it is complete, which limits the invalid proofs to one per [`UNKNOWN_SOURCE_TIMEOUT`].
+    unknown_download: Option<(Instant, Download)>,
     request_times: BTreeMap<ValidatorIndex, Instant>,
     requests: VecDeque<(ValidatorIndex, Vec<u8>)>,
     answer_limiters: BTreeMap<Option<ValidatorIndex>, RateLimiter>,
@@ -84,6 +132,7 @@ impl ProofRelay {
             proofs: None,
             nonces: blake3::Hasher::new_keyed(seed).finalize_xof(),
             downloads: BTreeMap::new(),
+            unknown_download: None,
             request_times: BTreeMap::new(),
             requests: VecDeque::new(),
             answer_limiters: BTreeMap::new(),
@@ -98,6 +147,7 @@ impl ProofRelay {
     pub fn set_proofs(&mut self, proofs: Vec<Bytes>) {
         self.proofs = Some(proofs);
         self.downloads.clear();
+        self.unknown_download = None;
         self.request_times.clear();
     }
 
@@ -111,11 +161,8 @@ impl ProofRelay {
         due_peers.sort();
         for (_, peer) in due_peers.into_iter().take(PEERS_PER_TICK) {
             self.request_times.insert(peer, now);
-            let download = self.downloads.entry(peer).or_insert_with(|| {
-                let mut nonce = [0; 8];
-                self.nonces.fill(&mut nonce);
-                Download { nonce: u64::from_le_bytes(nonce), chunks: Vec::new() }
-            });
+            let download =
+                self.downloads.entry(peer).or_insert_with(|| Download::new(&mut self.nonces));
             let chunk_count = download.chunks.len().max(1) as u8;
             self.request_missing_chunks(peer, 0..chunk_count);
         }
@@ -129,10 +176,15 @@ impl ProofRelay {
         packet: &[u8],
     ) -> Option<RelayOutput> {
         let (header, payload) = Header::decode_packet(packet)?;
+        let is_ahead = header.configuration_number > self.proofs.as_ref()?.len() as u64 + 1;
         match header.chunk_count {
             0 if packet.len() < REQUEST_BYTES => None,
+            0 if is_ahead && source.is_none() => self.start_unknown_download(now),
             0 => self.answer_request(now, source, header).map(RelayOutput::Answer),
-            _ => self.insert_chunk(header, payload).map(RelayOutput::Proof),
+            _ => match self.insert_chunk(header, payload) {
+                Some(proof) => Some(RelayOutput::Proof(proof)),
+                None => self.continue_unknown_download(now, header, payload),
+            },
         }
     }
 
@@ -158,23 +210,42 @@ impl ProofRelay {
         })
     }
 
-    fn insert_chunk(&mut self, header: Header, chunk: &[u8]) -> Option<Vec<u8>> {
-        // A chunk causes a further request, which must not be larger.
-        if chunk.len() < CHUNK_BYTES && header.chunk_index != header.chunk_count - 1 {
+    fn start_unknown_download(&mut self, now: Instant) -> Option<RelayOutput> {
+        self.unknown_download.take_if(|(active_at, _)| *active_at + UNKNOWN_SOURCE_TIMEOUT <= now);
+        if self.unknown_download.is_some() {
             return None;
         }
-        let (&peer, Download { chunks, .. }) =
-            self.downloads.iter_mut().find(|(_, download)| download.nonce == header.nonce)?;
-        let is_first = chunks.is_empty();
-        if is_first {
-            chunks.resize(header.chunk_count.into(), None);
+        let (_, download) = self.unknown_download.insert((now, Download::new(&mut self.nonces)));
+        Some(RelayOutput::Answer(download.encode_request(self.proofs.as_ref()?, 0)))
+    }
+
+    /// A source address can be forged, so each chunk causes at most one request.
+    fn continue_unknown_download(
+        &mut self,
+        now: Instant,
+        header: Header,
+        chunk: &[u8],
+    ) -> Option<RelayOutput> {
+        let (active_at, download) =
+            self.unknown_download.as_mut().filter(|(_, it)| it.nonce == header.nonce)?;
+        download.insert_chunk(header, chunk)?;
+        *active_at = now;
+        if let Some(proof) = download.assemble_proof() {
+            return Some(RelayOutput::Proof(proof));
         }
-        let slot = chunks.get_mut(usize::from(header.chunk_index)).filter(|slot| slot.is_none())?;
-        *slot = Some(chunk.to_vec());
-        if chunks.iter().all(Option::is_some) {
-            return Some(
-                self.downloads.remove(&peer)?.chunks.into_iter().flatten().flatten().collect(),
-            );
+        let request =
+            download.encode_request(self.proofs.as_ref()?, header.chunk_index.checked_add(1)?);
+        (chunk.len() == CHUNK_BYTES).then_some(RelayOutput::Answer(request))
+    }
+
+    fn insert_chunk(&mut self, header: Header, chunk: &[u8]) -> Option<Vec<u8>> {
+        let (&peer, download) =
+            self.downloads.iter_mut().find(|(_, download)| download.nonce == header.nonce)?;
+        let is_first = download.chunks.is_empty();
+        download.insert_chunk(header, chunk)?;
+        if let Some(proof) = download.assemble_proof() {
+            self.downloads.remove(&peer);
+            return Some(proof);
         }
         let last_index = header.chunk_index.saturating_add(WINDOW_CHUNK_COUNT);
         let indexes = if is_first { 0..=last_index } else { last_index..=last_index };
@@ -184,13 +255,10 @@ impl ProofRelay {
 
     fn request_missing_chunks(&mut self, peer: ValidatorIndex, indexes: impl Iterator<Item = u8>) {
         let Some(proofs) = &self.proofs else { return };
-        let (download, configuration_number) = (&self.downloads[&peer], proofs.len() as u64 + 1);
-        let is_missing =
-            |&index: &u8| download.chunks.get(usize::from(index)).is_none_or(Option::is_none);
-        for chunk_index in indexes.filter(is_missing).take(WINDOW_CHUNK_COUNT.into()) {
-            let header =
-                Header { nonce: download.nonce, configuration_number, chunk_index, chunk_count: 0 };
-            self.requests.push_back((peer, header.encode_packet(&[0; CHUNK_BYTES])));
+        let download = &self.downloads[&peer];
+        let missing_indexes = indexes.filter(|&index| download.is_missing(index));
+        for chunk_index in missing_indexes.take(WINDOW_CHUNK_COUNT.into()) {
+            self.requests.push_back((peer, download.encode_request(proofs, chunk_index)));
         }
     }
 }
@@ -223,6 +291,33 @@ mod tests {
         for (configuration_number, chunk_index) in [(0, 0), (3, 0), (2, 2)] {
             assert_eq!(send_packet(&create_request(configuration_number, chunk_index)), None);
         }
+    }
+
+    #[test]
+    fn a_request_from_an_unknown_address_starts_a_download_without_amplification() {
+        let proof = vec![7; 3 * CHUNK_BYTES + 1];
+        let (mut server, mut client) = (create_relay(&[&proof]), create_relay(&[]));
+        let (start, request) = (Instant::now(), create_request(2, 0));
+        // The source of this one never answers.
+        assert!(client.handle_packet(start, None, &request).is_some());
+        assert_eq!(client.handle_packet(start, None, &request), None);
+
+        let (now, mut packet) = (start + UNKNOWN_SOURCE_TIMEOUT, request.clone());
+        let mut output = client.handle_packet(now, None, &packet);
+        while let Some(RelayOutput::Answer(chunk_request)) = output {
+            assert!(chunk_request.len() <= packet.len() && client.poll_request().is_none());
+            let answer = server.handle_packet(now, Some(PEER), &chunk_request);
+            let Some(RelayOutput::Answer(answer)) = answer else { panic!("{answer:?}") };
+            packet = answer;
+            output = client.handle_packet(now, None, &packet);
+        }
+        assert_eq!(output, Some(RelayOutput::Proof(proof)));
+        // Only a valid proof lets the next download start at once.
+        assert_eq!(client.handle_packet(now, None, &packet), None);
+        assert_eq!(client.handle_packet(now, None, &request), None);
+        client.set_proofs(vec![Bytes::new()]);
+        assert_eq!(client.handle_packet(now, None, &request), None);
+        assert!(client.handle_packet(now, None, &create_request(3, 0)).is_some());
     }
 
     #[test]

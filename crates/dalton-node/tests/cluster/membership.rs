@@ -306,6 +306,41 @@ async fn validators_that_moved_without_a_quorum_are_reached_at_their_configured_
     }
 }
 
+#[tokio::test]
+async fn an_empty_disk_finds_added_validators_that_its_config_does_not_list() {
+    for is_rotated in [false, true] {
+        let mut cluster = Cluster::start(1).await;
+        let client = cluster.create_client();
+        cluster.add_standbys(&client, 1..2).await;
+        cluster.commit_update(&client, vec![create_restake(1, 7)]).await;
+        if is_rotated {
+            let key = PrivateKey::generate();
+            let rotation = RotateKey { index: ValidatorIndex(0), public_key: key.get_public_key() };
+            cluster.commit_update(&client, vec![rotation]).await;
+            cluster.wait_for_failure(0).await;
+            cluster.replace_key(0, key);
+        } else {
+            cluster.stop_node(0);
+        }
+        fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+        // Without an answer, an unknown key waits instead of exiting.
+        let (_, endpoint) = create_frozen_endpoint(1);
+        cluster.configs[0].endpoints = vec![endpoint];
+        let start_node = move || {
+            cluster.start_node(0, None);
+            cluster
+        };
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || drop(sender.send(start_node())));
+        let cluster = await_with_timeout(receiver).await.unwrap();
+        cluster
+            .wait_for_status(0, |status| {
+                status.is_available && status.is_voting && status.configuration_number >= 2
+            })
+            .await;
+    }
+}
+
 /// The kernel accepts its connections, and nothing reads them.
 fn create_frozen_endpoint(index: u16) -> (TcpListener, Endpoint) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
