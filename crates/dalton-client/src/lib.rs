@@ -65,7 +65,7 @@ pub use event_stream::{EventBlock, EventStream};
 pub use keys::{KeyError, find_pkcs11_uri, load_signer};
 pub use node_connection::NodeConnection;
 pub use outcome::*;
-pub use probe::probe_endpoint;
+pub use probe::{probe_endpoint, probe_rules_version};
 pub use protocol::submitter::{Fanout, SubmitterStatistics};
 pub use stream::BlockStream;
 

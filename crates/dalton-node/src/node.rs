@@ -107,6 +107,7 @@ impl Node {
     /// first blocks until a quorum has installed that recovery too.
     pub fn start(config: &NodeConfig, options: NodeOptions) -> Result<Self, NodeError> {
         memory::configure_allocator(config.limits.reserved_memory_mib);
+        crate::upgrade::check_early_start(config)?;
         complete_recovery(config, options.peer_socket.as_ref()).map_err(|error| match error {
             RecoveryError::Node(error) => *error,
             error => NodeError::Halted { reason: error.to_string() },

@@ -260,6 +260,11 @@ pub fn check_directory(config: &StorageConfig) -> Result<()> {
     }
 }
 
+/// Returns whether opening the data directory `root` would make an earlier release refuse it.
+pub fn has_earlier_format(root: &Path) -> bool {
+    matches!(read_manifest(&root.join(MANIFEST_FILE)), Ok(Ok(it)) if it.version < FORMAT_VERSION)
+}
+
 /// Returns the index that the data directory `root` is bound to, if it has a readable manifest.
 pub fn read_validator_index(root: &Path) -> Option<ValidatorIndex> {
     let read_index = |name| Some(read_manifest(&root.join(name)).ok()?.ok()?.validator);

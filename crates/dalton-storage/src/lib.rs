@@ -30,8 +30,8 @@ mod writer;
 pub use calibration::CalibrationStore;
 pub use configurations::{read_ancestry, read_configuration_proofs, write_ancestry};
 pub use directory::{
-    FORMAT_VERSION, RELEASE_DIRECTORY, StorageConfig, check_directory, read_free_bytes,
-    read_validator_index,
+    FORMAT_VERSION, RELEASE_DIRECTORY, StorageConfig, check_directory, has_earlier_format,
+    read_free_bytes, read_validator_index,
 };
 pub use error::StorageError;
 pub use pruning::BlockPruner;

@@ -10,6 +10,7 @@
 //! [`NodeError::ReleaseRequired`]: crate::NodeError::ReleaseRequired
 
 mod data_check;
+mod early_start;
 mod exec;
 mod monitor;
 mod store;
@@ -21,6 +22,7 @@ use std::sync::LazyLock;
 use dalton_types::Release;
 
 pub use self::data_check::{DataCheck, check_archive_data, check_validator_data};
+pub(crate) use self::early_start::check_early_start;
 pub use self::exec::Successor;
 pub(crate) use self::exec::take_handover;
 pub(crate) use self::monitor::start_release_monitor;
@@ -46,6 +48,12 @@ pub enum UpgradeError {
         running = get_running_release()
     )]
     NotStaged(Release),
+    #[error(
+        "the chain has not switched to release {running} yet, so the data directory is left \
+         unchanged; reinstall the earlier release, start it, and stage release {running}",
+        running = get_running_release()
+    )]
+    EarlyStart,
 }
 
 /// Returns the release of this binary.

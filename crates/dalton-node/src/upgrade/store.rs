@@ -119,6 +119,11 @@ impl ReleaseStore {
             .map(drop)
     }
 
+    /// Returns whether the last switch was to the running release.
+    pub(super) fn has_switched(&self) -> bool {
+        self.find_release(CURRENT_LINK) == Some(get_running_release())
+    }
+
     pub(super) fn find_binary(&self, link: &str) -> Option<StoredBinary> {
         let name = fs::read_link(self.directory.join(link)).ok()?;
         let (release, digest) = name.to_str()?.split_once('-')?;

@@ -1,6 +1,7 @@
 //! Files that earlier releases wrote. The scripts in `tests/fixtures` show their content.
 
 mod continuation;
+mod early_start;
 mod loans;
 
 use std::fs;

@@ -1,0 +1,77 @@
+//! A start on the data directory of the last release, while the other validators run.
+
+use std::sync::Arc;
+
+use dalton_client::Endpoint;
+use dalton_client::protocol::{Block, Hello, Reply, Response, encode_frame};
+use dalton_client::tls::ServerTls;
+use dalton_node::{Node, NodeOptions};
+use dalton_storage::has_earlier_format;
+use dalton_types::testing::TestChain;
+use dalton_types::{RulesVersion, ValidatorIndex, ValidatorStatus};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+use super::{Fixture, RELEASE_0_5_0};
+use crate::harness::Cluster;
+
+/// Answers one connection with `status`, and then with a block of `rules_version`.
+fn start_endpoint(
+    chain: &TestChain,
+    status: ValidatorStatus,
+    rules_version: RulesVersion,
+) -> Endpoint {
+    let record = chain.commit_block(&chain.context.genesis_header, Vec::new()).record;
+    let (mut block, validator) = (Block::from_record(&record, None), status.validator);
+    Arc::make_mut(&mut block.time_votes).rules_version = rules_version;
+    let mut frames = encode_frame(&Hello::new(chain.context.chain_id, validator));
+    for reply in [Reply::Status(status), Reply::Block(block)] {
+        frames.extend(encode_frame(&Response::Reply { request_id: 0, reply }));
+    }
+    let tls =
+        ServerTls::new(&chain.validator_keys[validator.to_usize()], chain.context.chain_id, None);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (socket, _) = TcpListener::from_std(listener)?.accept().await?;
+        let (mut session, _) = tls.accept_session(socket).await?;
+        session.write_all(&frames).await?;
+        session.flush().await?;
+        session.read_to_end(&mut Vec::new()).await
+    });
+    Endpoint { validator, address }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_before_the_switch_leaves_the_data_directory_to_the_earlier_release() {
+    let status = Cluster::start(1).await.wait_for_status(0, |status| status.is_current).await;
+    // The number of running peers, whether they are current, their rules, and whether it starts.
+    for (peer_count, is_current, rules_version, is_started) in [
+        (3, true, RulesVersion::V4, false),
+        (3, false, RulesVersion::V4, true),
+        (1, true, RulesVersion::V4, true),
+        (3, true, RulesVersion::CURRENT, true),
+    ] {
+        let Fixture { cluster } = Fixture::unpack(RELEASE_0_5_0);
+        let start_peer = |index| {
+            let status = ValidatorStatus { validator: ValidatorIndex(index), is_current, ..status };
+            start_endpoint(&cluster.chain, status, rules_version)
+        };
+        let mut config = cluster.configs[0].clone();
+        config.endpoints = (1..=peer_count).map(start_peer).collect();
+        (config.operator_listen_address, config.http_listen_address) = (None, None);
+        let options = NodeOptions {
+            peer_socket: cluster.peer_sockets[0].try_clone().ok(),
+            client_listener: cluster.client_listeners[0].try_clone().ok(),
+            ..NodeOptions::default()
+        };
+        match Node::start(&config, options) {
+            Ok(_) => assert!(is_started),
+            Err(error) => {
+                assert!(!is_started && error.to_string().contains("not switched"), "{error}")
+            }
+        }
+        assert_eq!(has_earlier_format(&config.data_directory), !is_started);
+    }
+}
