@@ -15,3 +15,11 @@
 **Rejected.** A field in `SealedAuction` for the hold: that type is in events and snapshots, and a halt would have to rewrite every open auction.
 
 **Cost.** One new query and route, which the page polls each second. `auction show` makes two more lookups. It shows no hold before rules version 5, because a validator of 0.5.0 closes the connection on that query.
+
+A later tester found three more, whose fixes cost nothing:
+
+| Showed as | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| During a halt, the page and `auction show` said that tomorrow's cutoff would move | The query lists each cutoff that a lasting halt would move | Both state that condition | `test_halt_shows_the_cutoff_as_held` |
+| An invalid token hid a block's transactions | The request without the token omitted them, although they have become public | It includes them | `test_invalid_token_leaves_a_block_its_transactions` |
+| A proxy's 502 was a JSON syntax error | Every error body was parsed as the API's | The page names the status | `test_error_page_of_a_proxy_shows_its_status` |

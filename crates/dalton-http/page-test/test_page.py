@@ -512,6 +512,8 @@ def test_halt_shows_the_cutoff_as_held(browser: Browser, tmp_path: Path) -> None
             expect(find_field(page, "Phase")).to_have_text(phase)
             expect(page.locator("#auction-list .badge")).to_have_text(phase)
             expect(page.locator("#countdown")).to_have_count(int(phase == "Open"))
+            if action == "halt":
+                expect(find_field(page, "Final cutoff")).to_contain_text("only if the halt lasts")
 
         # A resumption gives a final cutoff only to an auction within seconds of its current one.
         answer = page.request.get(f"{cluster.url}/v1/market/held-cutoffs").json()
@@ -521,6 +523,21 @@ def test_halt_shows_the_cutoff_as_held(browser: Browser, tmp_path: Path) -> None
         page.route("**/held-cutoffs", lambda route: route.fulfill(json=answer))
         expect(find_field(page, "Final cutoff")).to_be_visible()
         expect(page.locator("#countdown")).to_have_text(re.compile(r"^02:5\d:\d\d$"))
+
+
+def test_invalid_token_leaves_a_block_its_transactions(page: Page, cluster: Cluster) -> None:
+    command = "transfer --key testnet/alice.key --to testnet/bob.key --amount 1"
+    transfer = cluster.run_command(command)
+    page.locator("#token").fill("invalid")
+    look_up_transaction(page, str(transfer["height"]))
+    expect(page.locator("#lookup")).to_contain_text(transfer["transaction_id"])
+
+
+@pytest.mark.parametrize("body", ["<html>Bad Gateway</html>", '{"error": "no upstream"}', "{}"])
+def test_error_page_of_a_proxy_shows_its_status(page: Page, body: str) -> None:
+    page.route("**/v1/blocks/*", lambda route: route.fulfill(status=502, body=body))
+    look_up_transaction(page, "1")
+    expect(page.locator("#lookup")).to_contain_text("HTTP status 502")
 
 
 def save_certificate(page: Page, cluster: Cluster) -> None:

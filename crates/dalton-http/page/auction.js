@@ -43,7 +43,7 @@ function listStateFields({ summary, terms, phase, extension_count }, market) {
   };
   const finalMs = market?.finalCutoffs.get(summary.id);
   if (phase.kind === "open" && finalMs !== undefined) {
-    fields["Final cutoff"] = finalMs === null ? "Set when the halted market resumes" : formatTime(finalMs);
+    fields["Final cutoff"] = finalMs === null ? "Later only if the halt lasts until about the cutoff" : formatTime(finalMs);
   }
   if (extension_count) fields["Extensions"] = formatCount(extension_count);
   if (phase.kind === "voided") fields["Voided"] = formatName(phase.reason);

@@ -29,13 +29,13 @@ function createList(items, describeItem) {
 
 /** Returns the block's elements, and whether they are final for this token. */
 export async function describeBlock(height) {
+  const path = `blocks/${height}?include_entries=true&include_events=true`;
   const { block: { header, proof }, time_votes, entries, events, error } =
-    await fetchPrivateJson(`blocks/${height}?include_entries=true&include_events=true`)
-      .catch(async (error) => ({ ...await fetchJson(`blocks/${height}?include_events=true`), error }));
+    await fetchPrivateJson(path).catch(async (error) => ({ ...await fetchJson(path), error }));
   const hiddenCount = (events[0]?.commitment.event_count ?? 0) - events.length;
   // The hash of a block with events starts with the word "events".
   const hasHiddenEvents = hiddenCount > 0 || (!events.length && header.state_changes_hash.startsWith("6576656e7473"));
-  const isUnlisted = error && header.transaction_count > 0;
+  const isIncomplete = error && hasHiddenEvents;
   return [[
     createFieldList({
       "Time": formatTime(header.time_ms),
@@ -49,9 +49,8 @@ export async function describeBlock(height) {
     createElement("h3", {}, "Ledger events"),
     ...(events.length || !hasHiddenEvents ? createList(events, describeEvent) : []),
     ...(hasHiddenEvents ? [createNote("The block can have private events, each of which needs a key of its account or an auditor.")] : []),
+    ...(isIncomplete ? [createNote(`Private events are unavailable: ${error.message}.`)] : []),
     createElement("h3", {}, "Transactions"),
-    ...(isUnlisted
-      ? [createNote(`The list is unavailable: ${error.message}.`)]
-      : createList(entries ?? [], ({ id, result }) => [createResultBadge(result), createIdLink(id)])),
-  ], !isUnlisted || isDenial(error)];
+    ...createList(entries ?? [], ({ id, result }) => [createResultBadge(result), createIdLink(id)]),
+  ], !isIncomplete || isDenial(error)];
 }

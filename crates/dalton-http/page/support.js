@@ -81,9 +81,10 @@ export function createOffsetPlot(marks) {
 /** Throws the API's error message, with its code as `cause`. */
 export async function fetchJson(path, headers = {}) {
   const response = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
-  if (response.ok) return body;
-  const { code, message } = body.error;
+  if (response.ok) return response.json();
+  // A proxy's error page has another format.
+  const body = await response.json().catch(() => null);
+  const { code, message = `the node or a proxy answered with HTTP status ${response.status}` } = body?.error ?? {};
   const keyMessage = "it is private and needs a key. Enter a read token at the top of the page";
   throw new Error(code === "key_required" ? keyMessage : message, { cause: code });
 }

@@ -119,7 +119,9 @@ async fn describe_unfinished_auction(
                 Some(final_ms) => {
                     format!("a halt has ended, and it moves to {}", format_time(final_ms))
                 }
-                None => "the market is halted, so it is extended until after the resumption".into(),
+                None => {
+                    "the market is halted; it moves only if the halt lasts until about then".into()
+                }
             };
             report.add_field("Cutoff held", text, "cutoff_hold", hold);
         }
