@@ -11,6 +11,8 @@ It learned of an equivocation only from a report that cited such a list. But its
 
 **Test.** `an_owner_that_signs_two_batches_for_a_slot_does_not_degrade_the_close_of_an_honest_leader`, and the scenario without its mark.
 
-**What remains.** A voter answers one request per close. If a list has both unknown and conflicting ids, the leader requests only the unknown ones, and the close can still be `degraded`.
+**A second case.** If a list had both unknown and conflicting ids, the leader requested only the unknown ones, and a voter answered one request per close. The leader now requests the rest after that answer.
+Requesting the whole list at once was rejected: without a fault the leader lacks the newest ids of many lists, and would get megabytes of ids that it has.
+The test is `a_conflicting_list_with_an_unknown_id_does_not_degrade_the_close_of_an_honest_leader`.
 
-**Cost.** A cutoff's certificate can wait for one more round trip, only while an owner's lists conflict. Not measured.
+**Cost.** With such an owner, the leader's report waits one more round trip, within its limit of 600 ms. A peer may send two requests, which get each id once.

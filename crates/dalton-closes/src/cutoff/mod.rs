@@ -271,6 +271,12 @@ impl CutoffCertifier {
                 assembler.handle_answer(sender);
                 let ids = store.insert_answer(chain, answer, context.find_signed_id);
                 forecast.handle_ids(&ids);
+                if let Some(request) =
+                    reporter.create_conflict_request(context, store, sender, limits)
+                {
+                    limits.record_request(&request);
+                    context.send_message(sender, close_ms, request);
+                }
                 return Some(CutoffOutput::SignedIds(ids));
             }
             CutoffMessage::MissingRequest { ids, held_indexes } => {

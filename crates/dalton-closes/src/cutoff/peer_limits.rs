@@ -11,13 +11,16 @@ use crate::timing::CUTOFF_MESSAGE_INTERVAL;
 /// An honest peer sends at most this many messages of one kind per [`CUTOFF_MESSAGE_INTERVAL`].
 /// If the network delivers more at once, they are of a kind that it repeats.
 const MAX_MESSAGES_PER_INTERVAL: u32 = 2;
+/// A peer asks when the own vote arrives. A leader asks again if the answer reveals a conflicting list.
+const MAX_ID_REQUEST_COUNT: u32 = 2;
 
 #[derive(Debug, Default)]
 pub struct PeerLimits {
     /// By kind: the end of the current interval, and the messages in it.
     message_counts: foldhash::HashMap<Discriminant<CutoffMessage>, (MonotonicTime, u32)>,
-    /// A peer asks once, when the own vote arrives.
-    has_requested_ids: bool,
+    id_request_count: u32,
+    /// Of the peer's last request, in ascending order.
+    served_slots: Vec<Slot>,
     awaited_answer_count: u32,
     /// What this validator has asked the peer for.
     slots: BTreeSet<Slot>,
@@ -38,8 +41,13 @@ impl PeerLimits {
         }
     }
 
+    /// Returns whether this validator has asked the peer for the id of `slot`.
+    pub fn is_requested(&self, slot: &Slot) -> bool {
+        self.slots.contains(slot)
+    }
+
     pub fn handle_reconnection(&mut self) {
-        self.has_requested_ids = false;
+        (self.id_request_count, self.served_slots) = (0, Vec::new());
     }
 
     /// Returns the part of `message` that is worth handling, which has no repeated element.
@@ -55,10 +63,14 @@ impl PeerLimits {
                 self.retain_requested(answer, close_ms);
                 true
             }
+            CutoffMessage::IdRequest(_) if self.id_request_count == MAX_ID_REQUEST_COUNT => false,
             CutoffMessage::IdRequest(slots) => {
                 slots.sort_unstable();
                 slots.dedup();
-                !std::mem::replace(&mut self.has_requested_ids, true)
+                slots.retain(|slot| self.served_slots.binary_search(slot).is_err());
+                self.served_slots.clone_from(slots);
+                self.id_request_count += 1;
+                true
             }
             other => {
                 let (end, count) = self.message_counts.entry(discriminant(other)).or_default();

@@ -10,6 +10,7 @@ use dalton_types::{
     Timestamp, ValidatorIndex, ValidatorMask,
 };
 
+use super::peer_limits::PeerLimits;
 use super::vote_store::VoteStore;
 use super::{CutoffContext, CutoffMessage};
 use crate::timing::{
@@ -61,10 +62,31 @@ impl Reporter {
         if slots.is_empty() {
             return None;
         }
-        let timeout = context.env.peers.get_round_trip(voter) + ID_REQUEST_ALLOWANCE;
-        self.id_deadlines
-            .extend(is_awaited.then_some((voter, context.env.now.monotonic + timeout)));
+        if is_awaited {
+            self.await_ids(context, voter);
+        }
         Some(CutoffMessage::IdRequest(slots))
+    }
+
+    /// Returns the leader's request for the other ids of the lists that the answer of `voter` has left
+    /// unresolved, if they could degrade the close. An unknown id hides a conflict until it arrives.
+    pub fn create_conflict_request(
+        &mut self,
+        context: &CutoffContext<'_>,
+        store: &VoteStore,
+        voter: ValidatorIndex,
+        limits: &PeerLimits,
+    ) -> Option<CutoffMessage> {
+        let mut slots = store.list_conflicting_slots(voter, list_awaited_owners(context, store));
+        slots.retain(|slot| !limits.is_requested(slot));
+        slots.first()?;
+        self.await_ids(context, voter);
+        Some(CutoffMessage::IdRequest(slots))
+    }
+
+    fn await_ids(&mut self, context: &CutoffContext<'_>, voter: ValidatorIndex) {
+        let timeout = context.env.peers.get_round_trip(voter) + ID_REQUEST_ALLOWANCE;
+        self.id_deadlines.insert(voter, context.env.now.monotonic + timeout);
     }
 
     pub fn handle_answer(&mut self, sender: ValidatorIndex) {

@@ -323,6 +323,24 @@ fn invented_and_equivocated_ids_stay_out_of_the_certificate() {
 #[test]
 fn an_owner_that_signs_two_batches_for_a_slot_does_not_degrade_the_close_of_an_honest_leader() {
     let mut cluster = Cluster::new();
+    let bid = cast_votes_with_conflicting_batches(&mut cluster);
+    let certificate = cluster.run_exchange(600).unwrap();
+    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Partial, vec![bid]));
+}
+
+#[test]
+fn a_conflicting_list_with_an_unknown_id_does_not_degrade_the_close_of_an_honest_leader() {
+    let mut cluster = Cluster::new();
+    cluster.give_batch(3..5, create_id(5, 1, 1));
+    let bid = cast_votes_with_conflicting_batches(&mut cluster);
+    // The holders of that list report too late.
+    cluster.nodes[3..5].iter_mut().for_each(|node| node.handled_close_ms = Timestamp(0));
+    let certificate = cluster.run_exchange(250).unwrap();
+    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Partial, vec![bid]));
+}
+
+/// Returns the batch of an honest owner, which all honest validators hold.
+fn cast_votes_with_conflicting_batches(cluster: &mut Cluster) -> BatchId {
     let bid = cluster.give_batch(0..5, create_id(1, 0, 1));
     cluster.give_batch(0..3, create_id(5, 0, 1));
     cluster.give_batch(3..5, create_id(5, 0, 2));
@@ -338,8 +356,7 @@ fn an_owner_that_signs_two_batches_for_a_slot_does_not_degrade_the_close_of_an_h
         let report = CutoffReport { validator: ValidatorIndex(validator), citations, signature };
         cluster.deliver_message(validator, 0, CutoffMessage::Report(report));
     }
-    let certificate = cluster.run_exchange(600).unwrap();
-    assert_eq!(cluster.derive_close(certificate), (CloseStatus::Partial, vec![bid]));
+    bid
 }
 
 #[test]
