@@ -97,14 +97,15 @@ impl Proposer {
         {
             return;
         }
-        // A voter that has restarted or is unreachable may be the only source of a listed batch.
-        let present: ValidatorMask = env
-            .peers
-            .iter_reachable()
+        let unskipped: ValidatorMask = validators
+            .iter_indexes()
             .filter(|&index| !skips.has_skipped(index, close_ms))
             .collect();
-        let voters = present - self.collector.list_punctual_voters(close_ms);
-        if validators.sum_stake((present - voters).iter_indexes()) < validators.get_quorum_stake() {
+        // These include the unreachable ones: a peer that reaches them does not skip the close.
+        let voters = unskipped - self.collector.list_punctual_voters(close_ms);
+        // A voter that has restarted or is unreachable may be the only source of a listed batch.
+        let present = (unskipped - voters).iter_indexes().filter(|&it| env.peers.is_reachable(it));
+        if validators.sum_stake(present) < validators.get_quorum_stake() {
             tracing::debug!(%close_ms, ?voters, "a close has neither a quorum nor a certificate");
             self.inquiry.next_announcement_at = now + INQUIRY_INTERVAL;
             let message = CloseMessage::MissingVotes { close_ms, voters };
@@ -134,7 +135,7 @@ impl Proposer {
         }
         inquiry.answers.insert(own_index, Answer::Shown(Arc::new(TimeVoteSet::pack([own_vote]))));
         let mut shown = Vec::new();
-        for peer in voters.iter_indexes() {
+        for peer in voters.iter_indexes().filter(|&peer| env.peers.is_reachable(peer)) {
             let answer = inquiry.answers.entry(peer).or_insert_with(|| {
                 env.outbox.send_message(peer, Message::Close(CloseMessage::VoteRequest(close_ms)));
                 Answer::Awaited { asked_at: now }
