@@ -1,12 +1,12 @@
 //! Connecting the cutoff certifier to the other components.
 
 use dalton_availability::MAX_REQUESTED_BATCH_COUNT;
+use dalton_bft::ChainState;
 use dalton_closes::cutoff::{CutoffCertifier, CutoffContext, CutoffMessage, CutoffOutput};
 use dalton_types::replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{Application, BatchId, Timestamp, ValidatorIndex};
 
 use super::Replica;
-use crate::timing::MAX_REPORT_DELAY_MS;
 
 /// Every holder answers each repetition of a missing request, while the leader also fetches the
 /// batches. Without this limit the copies would fill its links.
@@ -81,20 +81,27 @@ impl<A: Application> Replica<A> {
     }
 }
 
-/// Returns the search for the cutoffs that need a certificate: the committed ones, and those of the
-/// leader's uncommitted blocks whose reports are already overdue. A backlog can create such a cutoff,
+/// Returns the search for the cutoffs that need a certificate: the committed ones, and those of
+/// uncommitted blocks at which this validator can no longer vote. A backlog can create such a cutoff,
 /// and its next block should not wait for a commit and then for the reports.
 fn get_cutoff_lookup(
-    chain: &impl ChainView,
+    chain: &ChainState<impl Application>,
     handled_close_ms: Timestamp,
 ) -> impl Fn(Timestamp) -> Option<Timestamp> {
-    let (tip, last_ms) =
-        (chain.find_leader_tip(), handled_close_ms.subtract_ms(MAX_REPORT_DELAY_MS));
-    let tip = tip.filter(|tip| tip.time_ms < last_ms);
+    let find_certified_block = || {
+        let target = chain.rules.get_highest_target()?;
+        chain.tree.find_header(target.height, target.header_hash)
+    };
+    let executed = chain.view_proposals.values().rev().find_map(|id| chain.tree.executed.get(id));
+    let tip = (executed.map(|block| &block.header))
+        .or_else(|| chain.find_leader_tip())
+        .or_else(find_certified_block)
+        .filter(|tip| tip.time_ms < handled_close_ms);
     move |after_ms| {
         let uncommitted =
             tip.and_then(|tip| chain.get_cutoff_lookup(tip)(tip.time_ms.max(after_ms)));
         let committed = chain.get_application().find_next_cutoff(after_ms);
-        committed.into_iter().chain(uncommitted.filter(|&cutoff_ms| cutoff_ms <= last_ms)).min()
+        let passed = uncommitted.filter(|&cutoff_ms| cutoff_ms <= handled_close_ms);
+        committed.into_iter().chain(passed).min()
     }
 }
