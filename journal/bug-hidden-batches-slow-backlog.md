@@ -52,6 +52,18 @@ In seed 13 of `single-holder-distant-cutoff`, the leader fetched the holder's id
 The second row gained nothing, because each liar's list also names a few slots that no honest vote does, and so stays unresolved. Seeds 1 to 40 now take at most 1,397 ms, and took up to 3,225.
 `chaos-successive-fetch-timeouts` takes at most 1,696 ms in those seeds, and took up to 2,497.
 
-**Not built.** The leader could send small hidden batches with its proposal. That would save the followers one round trip.
-
 **Tests.** `a_backlog_with_hidden_batches_drains_in_other_seeds`, `a_cutoff_with_one_distant_holder_commits_in_other_seeds` and `f_silent_holders_cost_small_batches_at_most_one_timeout`.
+
+## With 50 ms blocks
+
+A backlog of 8 s is then almost three pipelines. Each waited one round trip for the leader's fetch, and one for the followers'.
+
+- The leader prefetches while its pipeline is full, and before its view also if old blocks have just committed.
+- In a backlog it sends small hidden batches with each proposal, to the followers that have not listed them.
+
+In seeds 1 to 12 the median recovery fell from 1,870 to 1,194 ms and the longest from 2,278 to 1,800, together with the [changed deadlines](bug-hidden-outage-keeps-deadlines.md). Three of those seeds had missed the 2 s.
+The first version sent nothing once the uplink had had a queue, which its own burst of proposals caused. The file's seed then took 2,287 ms.
+
+**Cost.** In a backlog with hidden or late batches, the leader sends up to twice the bytes of its proposals. A follower can receive a batch twice.
+
+**Test.** `short_blocks::hidden-batches-in-backlog` was an expected failure.

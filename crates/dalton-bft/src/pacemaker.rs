@@ -67,6 +67,8 @@ pub struct Pacemaker {
     has_missed_proposal: bool,
     /// Whether such a proposal has arrived nevertheless, since the timeout was last reset.
     has_seen_late_proposal: bool,
+    /// The leader of the previous view, if that view has ended without a known proposal.
+    unproposed_leader: Option<ValidatorIndex>,
     slow_syncs: SlowSyncs,
     quorum_round_trip: Duration,
     /// The round trip to a quorum of those that have voted for the last committed block.
@@ -92,6 +94,7 @@ impl Pacemaker {
             honest_failures: VecDeque::new(),
             has_missed_proposal: false,
             has_seen_late_proposal: false,
+            unproposed_leader: None,
             slow_syncs: SlowSyncs::default(),
             reports_due_at: now,
             is_cutoff_in_backlog: false,
@@ -180,6 +183,7 @@ impl Pacemaker {
         has_proposal: bool,
     ) {
         self.has_seen_late_proposal |= self.has_missed_proposal && has_proposal;
+        self.unproposed_leader = (!has_proposal).then_some(leader);
         self.failed_leaders.push_front(leader);
         let (mut leaders, mut stake) = (ValidatorMask::EMPTY, Stake(0));
         let honest_position =
@@ -224,6 +228,20 @@ impl Pacemaker {
         self.has_missed_proposal = true;
     }
 
+    /// Records a proposal of `sender` for a view that has ended.
+    pub fn record_outdated_proposal(&mut self, sender: ValidatorIndex) {
+        self.has_seen_late_proposal |= self.unproposed_leader == Some(sender);
+    }
+
+    pub fn has_seen_late_proposal(&self) -> bool {
+        self.has_seen_late_proposal
+    }
+
+    /// The proposals of an outage can be late for lack of a voter.
+    pub fn clear_late_proposals(&mut self) {
+        (self.has_seen_late_proposal, self.unproposed_leader) = (false, None);
+    }
+
     pub fn handle_view_entered(&mut self, now: MonotonicTime) {
         self.has_missed_proposal = false;
         self.postpone_deadline(now);
@@ -240,6 +258,7 @@ impl Pacemaker {
     fn reset_timeout(&mut self) {
         self.view_count = 0;
         (self.has_missed_proposal, self.has_seen_late_proposal) = (false, false);
+        self.unproposed_leader = None;
         self.missed_view_counts.fill(0);
         self.failed_leaders.clear();
         self.honest_failures.clear();

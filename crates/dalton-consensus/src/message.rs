@@ -79,6 +79,9 @@ pub enum Message {
     Process(Box<ProcessMessage>),
     /// To a peer whose commit vote waits, at each round of contact probes.
     RoundReports(Vec<RoundReport>),
+    /// Replaces [`Self::Keepalive`] while the leader hears no quorum. Its status says so too, but one
+    /// lost packet blocks a reliable stream whose sender receives no acknowledgements.
+    IsolatedKeepalive,
 }
 
 impl Message {
@@ -87,6 +90,7 @@ impl Message {
             Self::Batch { batch, .. } => get_batch_priority(&batch.id),
             Self::FetchedBatch(_) | Self::Block(_) => Priority::Bulk,
             Self::Keepalive
+            | Self::IsolatedKeepalive
             | Self::ContactProbe(_)
             | Self::ContactEcho(_)
             | Self::RoundReports(_) => Priority::UrgentDatagram,

@@ -19,6 +19,12 @@ pub(super) fn is_leader_connected(env: &Environment, leader: ValidatorIndex) -> 
     is_quorum(env, commit_voters.collect())
 }
 
+/// Returns whether the reported links may replace a leader before its timeout. An overload also
+/// silences links that still deliver.
+pub(super) fn are_link_reports_decisive(env: &Environment) -> bool {
+    env.recovery.are_commits_paused(env.now.monotonic) && !env.overload.is_overloaded()
+}
+
 pub(super) fn hears_quorum(env: &Environment, validator: ValidatorIndex) -> bool {
     is_quorum(env, list_heard_validators(env, validator))
 }

@@ -7,7 +7,7 @@ use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::replica::{ChainView, MAX_LAG_BLOCKS, Status, Suspicion};
 use dalton_types::{Application, MonotonicTime, ValidatorIndex, ValidatorMask, View};
 
-use super::connectivity::{hears_quorum, is_leader_connected};
+use super::connectivity::{are_link_reports_decisive, hears_quorum, is_leader_connected};
 use super::{ViewChangeReason, ViewSynchronizer};
 use crate::chain_state::ChainState;
 use crate::leader::find_recovery_leader;
@@ -31,12 +31,19 @@ impl ViewSynchronizer {
         self.track_proposals(env, chain);
         // After an outage the timeout has passed already, so the others' suspicions are not awaited.
         let is_stalled = chain.get_lag_blocks() == 0 && self.is_stalled(env, chain);
+        let is_disconnected = self.is_leader_isolated
+            || ((is_stalled || are_link_reports_decisive(env) || !hears_quorum(env, leader))
+                && !is_leader_connected(env, leader));
+        // The commits of blocks from before the outage say nothing about a leader that has not returned.
+        let has_not_returned = self.resumption.is_some()
+            && !env.peers.is_reachable(leader)
+            && chain.get_lag_blocks() == 0
+            && self.has_backlog(env, chain);
         if is_stalled && self.is_recovery_leader_due(env, chain) {
             Some(ViewChangeReason::OutageEnded)
-        } else if is_stalled && self.suspicion == Some(Suspicion::Silent) {
+        } else if (is_stalled || has_not_returned) && self.suspicion == Some(Suspicion::Silent) {
             Some(ViewChangeReason::LeaderSilent)
-        } else if (is_stalled || !hears_quorum(env, leader))
-            && !is_leader_connected(env, leader)
+        } else if is_disconnected
             && self
                 .find_connected_view(
                     env,
@@ -111,6 +118,11 @@ impl ViewSynchronizer {
         }
     }
 
+    /// Returns whether the block after the last committed one is later than the base timeout.
+    pub fn has_backlog(&self, env: &Environment, chain: &ChainState<impl Application>) -> bool {
+        self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain))
+    }
+
     pub(super) fn has_better_placed_leader(
         &self,
         env: &Environment,
@@ -124,7 +136,7 @@ impl ViewSynchronizer {
             && !self.is_preferred_leader(env, chain, leader)
             && find_cutoff().is_none_or(|cutoff_ms| cutoff_ms > quiet_end_ms)
             && self.placement.can_hand_over(env.now.monotonic)
-            && !self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain))
+            && !self.has_backlog(env, chain)
             && self.find_preferred_view(env, chain, ValidatorMask::EMPTY).is_some()
     }
 
@@ -256,8 +268,7 @@ impl ViewSynchronizer {
             avoided |= reachable.filter(|&index| self.has_slow_disk(env, chain, index)).collect();
         }
         // Any view but an epoch's first costs two more message delays.
-        let is_late_epoch_start = chain.leader.is_none()
-            && self.pacemaker.has_backlog(env.now.monotonic, self.find_next_close_time(env, chain));
+        let is_late_epoch_start = chain.leader.is_none() && self.has_backlog(env, chain);
         let is_stable = self.pacemaker.is_view_healthy()
             && self.placement.is_settled(env.now.monotonic)
             && !is_late_epoch_start;

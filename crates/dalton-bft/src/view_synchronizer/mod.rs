@@ -22,9 +22,10 @@ use std::time::Duration;
 use dalton_types::replica::{ChainView, Status, Suspicion, Timer};
 use dalton_types::{
     Application, BlockRecord, CommittedBlock, Epoch, MonotonicTime, Operation, Timestamp,
-    ValidatorMask, View,
+    ValidatorIndex, ValidatorMask, View,
 };
 
+use self::connectivity::are_link_reports_decisive;
 use self::outage::Resumption;
 use self::silence::SilenceDetector;
 use self::slowness::SlownessDetector;
@@ -105,11 +106,17 @@ pub struct ViewSynchronizer {
     silence: SilenceDetector,
     slowness: SlownessDetector,
     suspicion: Option<Suspicion>,
+    /// The peers that were silent at the last tick.
+    silent_peers: ValidatorMask,
+    /// Whether the leader's last keepalive said that it hears no quorum.
+    is_leader_isolated: bool,
     majority_sync_delay: Duration,
     /// The wait in the validators' queues or for their disks.
     queue_delay: Duration,
     /// Set from the end of an outage until a block commits on time.
     resumption: Option<Resumption>,
+    /// When a voter first returned in a stall, since the last commit.
+    voter_returned_at: Option<MonotonicTime>,
     /// Blocks before this time say nothing about their leader's placement.
     cutoff_delay_end_ms: Timestamp,
     new_views: NewViews,
@@ -128,9 +135,12 @@ impl ViewSynchronizer {
             silence: SilenceDetector::default(),
             slowness: SlownessDetector::default(),
             suspicion: None,
+            silent_peers: ValidatorMask::EMPTY,
+            is_leader_isolated: false,
             majority_sync_delay: Duration::ZERO,
             queue_delay: Duration::ZERO,
             resumption: None,
+            voter_returned_at: None,
             cutoff_delay_end_ms: Timestamp(0),
             new_views: NewViews::default(),
         }
@@ -231,6 +241,7 @@ impl ViewSynchronizer {
         let covered = Duration::from_millis(time_ms.get_ms_since(parent_time_ms).min(interval_ms));
         let closed_at = env.now.get_monotonic_time_at(time_ms);
         self.pacemaker.handle_commit(env.now.monotonic, closed_at, covered);
+        self.voter_returned_at = None;
         if !self.pacemaker.has_backlog(env.now.monotonic, closed_at) {
             self.resumption.take_if(|resumption| resumption.precedes_block(time_ms));
         }
@@ -287,7 +298,7 @@ impl ViewSynchronizer {
         };
         let ready_voters: ValidatorMask =
             env.peers.iter_reachable().filter(is_ready_voter).collect();
-        self.pacemaker.ready_voters = ready_voters;
+        let previous_voters = std::mem::replace(&mut self.pacemaker.ready_voters, ready_voters);
         let voter_round_trip =
             env.peers.find_round_trip(ready_voters.iter_indexes(), validators.get_quorum_stake());
         if let Some(round_trip) = voter_round_trip.or(round_trip) {
@@ -302,6 +313,8 @@ impl ViewSynchronizer {
         if voter_round_trip.is_none() {
             self.pacemaker.postpone_deadline(env.now.monotonic);
             self.resumption = Some(Resumption::new(env));
+        } else if !(ready_voters - previous_voters).is_empty() && self.is_stalled(env, chain) {
+            self.handle_returned_voter(env);
         }
 
         let has_changed = env.is_quorum_reachable != round_trip.is_some();
@@ -324,6 +337,32 @@ impl ViewSynchronizer {
             }
         }
         has_changed
+    }
+
+    /// Call this at each tick. While commits pause, the peers learn of a newly silent link before
+    /// the next heartbeat, because it can show that the leader is disconnected.
+    pub fn announce_silent_peers(
+        &mut self,
+        env: &mut Environment,
+        chain: &ChainState<impl Application>,
+    ) {
+        let silent_peers = env.peers.list_silent_peers(env.now.monotonic);
+        let previous_peers = std::mem::replace(&mut self.silent_peers, silent_peers);
+        if !(silent_peers - previous_peers).is_empty() && are_link_reports_decisive(env) {
+            env.outbox.broadcast_message(Message::Status(self.get_status(env, chain)));
+        }
+    }
+
+    /// Records whether the keepalive of `sender` says that it hears a quorum.
+    pub fn handle_keepalive(
+        &mut self,
+        chain: &ChainState<impl Application>,
+        sender: ValidatorIndex,
+        hears_quorum: bool,
+    ) {
+        if chain.leader == Some(sender) {
+            self.is_leader_isolated = !hears_quorum;
+        }
     }
 
     /// Requests a later view if the leader of the current or of the requested one is not usable.
@@ -439,6 +478,7 @@ impl ViewSynchronizer {
     ) {
         let view = chain.rules.get_view();
         self.echo_deadline = None;
+        self.is_leader_isolated = false;
         self.pacemaker.handle_view_entered(env.now.monotonic);
         env.recovery.handle_view_entered(env.now.monotonic);
         if let Some(resumption) = &mut self.resumption {

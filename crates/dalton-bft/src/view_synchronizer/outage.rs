@@ -6,12 +6,12 @@
 
 use dalton_types::replica::ChainView;
 use dalton_types::replica::schedule::iter_cutoff_closes;
-use dalton_types::{Application, Height, MonotonicTime, Timestamp};
+use dalton_types::{Application, Height, MonotonicTime, Timestamp, ValidatorIndex};
 
 use super::ViewSynchronizer;
 use crate::Environment;
 use crate::chain_state::ChainState;
-use crate::timing::VOTE_WAIT_MS;
+use crate::timing::{LONG_ROUND_TRIP, VOTE_WAIT_MS};
 
 /// The deadline for commits applies to the leader from before the outage, and to this many successors.
 const MAX_SUCCESSOR_COUNT: u32 = 1;
@@ -50,6 +50,30 @@ impl Resumption {
 }
 
 impl ViewSynchronizer {
+    /// Treats a voter's return in a stall as the end of an outage, which Byzantine validators hide if
+    /// they claim to be ready. They can also return at will, so only one group of returns counts per stall.
+    pub(super) fn handle_returned_voter(&mut self, env: &Environment) {
+        let now = env.now.monotonic;
+        if now <= *self.voter_returned_at.get_or_insert(now) + LONG_ROUND_TRIP {
+            self.resumption.get_or_insert_with(|| Resumption::new(env));
+            self.pacemaker.postpone_deadline(now);
+            self.pacemaker.clear_late_proposals();
+        }
+    }
+
+    /// Call this when a fetched batch arrives. The leader and the other voters may need the same fetch,
+    /// so only the commit timeout applies while it delivers.
+    pub fn handle_fetch_progress(&mut self, env: &Environment) {
+        if let Some(resumption) = &mut self.resumption {
+            resumption.restart_deadline(env.now.monotonic);
+        }
+    }
+
+    /// Call this for a proposal of an earlier view. Its deadline may have been too short for an honest leader.
+    pub fn handle_outdated_proposal(&mut self, sender: ValidatorIndex) {
+        self.pacemaker.record_outdated_proposal(sender);
+    }
+
     /// Call this at least once per tick.
     pub(super) fn track_proposals(
         &mut self,
@@ -88,6 +112,7 @@ impl ViewSynchronizer {
         let Resumption { ready_ms, extendable_at, votable_at, .. } = self.resumption?;
         let is_first_leader = self.pacemaker.count_attempted_views() <= MAX_SUCCESSOR_COUNT;
         if (!is_first_leader && self.pacemaker.needs_full_timeout())
+            || self.pacemaker.has_seen_late_proposal()
             || env.overload.is_overloaded()
             || chain.get_committed_height() == Height(0)
         {
@@ -102,7 +127,10 @@ impl ViewSynchronizer {
             iter_cutoff_closes(tip.time_ms, close_ms, chain.get_cutoff_lookup(tip)).next()
         {
             let reported_at = env.now.get_monotonic_time_at(close_ms.add_ms(VOTE_WAIT_MS));
-            origin = origin.max(extendable_at.max(reported_at) + round_trip);
+            let claimed =
+                chain.leader.map(|leader| self.get_claimed_round_trip(env, chain, leader));
+            let fetch_time = round_trip.max(claimed.unwrap_or_default().min(LONG_ROUND_TRIP));
+            origin = origin.max(extendable_at.max(reported_at) + fetch_time);
         }
         // A voter may have to fetch once before the two rounds of votes.
         if let Some(votable_at) = votable_at.filter(|_| is_first_leader) {

@@ -54,7 +54,12 @@ impl SilenceDetector {
             silent_since = (silent_since + now.get_duration_since(due_at)).min(now);
             self.origin = silent_since;
         }
-        let doubling_count = if is_overloaded { MAX_DOUBLING_COUNT } else { self.doubling_count };
+        let doubling_count = match last_heard_at {
+            _ if is_overloaded => MAX_DOUBLING_COUNT,
+            // An unreachable leader has outlasted every stall that the doubling allows for.
+            None => 0,
+            Some(_) => self.doubling_count,
+        };
         let deadline = silent_since + LEADER_SILENCE_TIMEOUT * (1 << doubling_count);
         if let Some(last_heard_at) = last_heard_at.filter(|_| now >= deadline)
             && self.suspect.is_none_or(|suspect| suspect.leader != leader)

@@ -446,3 +446,199 @@ fn a_leader_that_restarts_in_its_view_is_replaced_without_its_request() {
         assert_eq!(fixture.find_reason(), expected);
     }
 }
+
+/// Returns a fixture at 1 s with a round trip of 340 ms to each peer, and so a base timeout of 1,420 ms.
+fn create_distant_fixture() -> Fixture {
+    let mut fixture = Fixture::new(find_view(false));
+    let Fixture { harness: Harness { env, chain, .. }, views } = &mut fixture;
+    for peer in (1..7).map(ValidatorIndex) {
+        env.peers.set_round_trip(peer, Some(Duration::from_millis(340)));
+    }
+    chain.tree.committed_header.height = Height(1);
+    (1..7).for_each(|peer| env.peers.record_message(ValidatorIndex(peer), env.now.monotonic));
+    views.update_reachability(env, chain);
+    fixture.harness.set_time(1000);
+    fixture
+}
+
+impl Fixture {
+    /// Commits, at `now_ms`, a block with the time `time_ms`.
+    fn commit_block(&mut self, now_ms: u64, time_ms: u64) {
+        self.harness.set_time(now_ms);
+        let Self { harness: Harness { env, chain, .. }, views } = self;
+        let time_ms = crate::testing::get_time(time_ms);
+        let parent_time_ms = std::mem::replace(&mut chain.tree.committed_header.time_ms, time_ms);
+        views.handle_commit(env, parent_time_ms, time_ms);
+        env.recovery.handle_commit(env.now.monotonic);
+    }
+
+    /// Makes a peer that does not lead leave the ready voters and return.
+    fn return_voter(&mut self) {
+        let voter = (1..7).find(|&peer| self.harness.chain.leader != Some(ValidatorIndex(peer)));
+        for is_ready in [false, true] {
+            self.harness.change_status(voter.unwrap(), |status| status.is_ready = is_ready);
+            self.views.update_reachability(&mut self.harness.env, &self.harness.chain);
+        }
+    }
+
+    /// Returns the first multiple of 50 in `times_ms` at which there is a reason to leave the view.
+    fn find_request_time(&mut self, times_ms: std::ops::Range<u64>) -> Option<u64> {
+        times_ms.step_by(50).find(|&now_ms| {
+            self.harness.set_time(now_ms);
+            self.find_reason().is_some()
+        })
+    }
+}
+
+#[test]
+fn reported_cuts_replace_a_leader_that_hears_a_quorum_once_commits_pause() {
+    let mut fixture = create_distant_fixture();
+    fixture.commit_block(1000, 450);
+    let leader = fixture.harness.chain.leader.unwrap().0;
+    let others: Vec<_> = (1..7).filter(|&peer| peer != leader).collect();
+    report_cut_links(&mut fixture, |peer, other| {
+        (peer == leader && others[..2].contains(&other)) || (peer, other) == (others[2], leader)
+    });
+    assert_eq!(fixture.find_request_time(1000..3000), Some(1300));
+    assert_eq!(fixture.find_reason(), Some(ViewChangeReason::LeaderDisconnected));
+}
+
+#[test]
+fn a_newly_silent_peer_is_announced_once_and_only_while_commits_pause() {
+    let mut fixture = create_distant_fixture();
+    fixture.commit_block(1000, 450);
+    fixture.harness.take_messages();
+    for (now_ms, peer, expected_count) in [(1250, 1, 0), (1300, 2, 1), (1350, 2, 0)] {
+        let Fixture { harness, views } = &mut fixture;
+        harness.set_time(now_ms);
+        harness.env.peers.record_disconnection(ValidatorIndex(peer));
+        views.announce_silent_peers(&mut harness.env, &harness.chain);
+        assert_eq!(harness.take_messages().len(), expected_count, "now_ms={now_ms}");
+    }
+}
+
+#[test]
+fn the_silence_timeout_of_an_unreachable_leader_is_not_doubled() {
+    let mut fixture = Fixture::new(find_view(false));
+    let leader = fixture.harness.chain.leader.unwrap();
+    assert_eq!(find_suspicion_time(&mut fixture, 0..101), None);
+    fixture.harness.change_status(leader.0, |_| {});
+    assert_eq!(find_suspicion_time(&mut fixture, 100..1000), Some(250));
+    fixture.harness.change_status(leader.0, |_| {});
+    assert_eq!(find_suspicion_time(&mut fixture, 250..301), None);
+    fixture.harness.env.peers.record_disconnection(leader);
+    fixture.views.silence.restart_timeout(fixture.harness.env.now.monotonic);
+    assert_eq!(find_suspicion_time(&mut fixture, 300..1000), Some(450));
+}
+
+#[test]
+fn the_commit_of_an_old_block_does_not_protect_a_leader_that_has_not_returned() {
+    for (has_outage, expected) in [(false, None), (true, Some(ViewChangeReason::LeaderSilent))] {
+        let mut fixture = create_distant_fixture();
+        fixture.commit_block(1000, 450);
+        fixture.harness.set_time(5000);
+        if has_outage {
+            fixture.views.handle_clock_change(&mut fixture.harness.env);
+        } else {
+            fixture.views.pacemaker.restart_deadline(fixture.harness.env.now.monotonic);
+        }
+        fixture.commit_block(5100, 600);
+        let leader = fixture.harness.chain.leader.unwrap();
+        fixture.harness.env.peers.record_disconnection(leader);
+        fixture.views.suspicion = Some(Suspicion::Silent);
+        assert_eq!(fixture.find_reason(), expected);
+    }
+}
+
+/// Returns a fixture whose view has started at 5 s, in a stall in which a quorum claimed to be ready.
+fn create_hidden_outage_fixture() -> Fixture {
+    let mut fixture = create_distant_fixture();
+    fixture.commit_block(1000, 450);
+    fixture.harness.set_time(5000);
+    fixture.views.pacemaker.restart_deadline(fixture.harness.env.now.monotonic);
+    fixture
+}
+
+#[test]
+fn a_voter_that_returns_in_a_stall_starts_the_deadlines_of_a_recovery() {
+    assert_eq!(create_hidden_outage_fixture().find_request_time(5000..9000), Some(5950));
+    for (returns_ms, expected_ms) in [(&[5000][..], 5550), (&[5900], 6450), (&[5000, 5350], 5550)] {
+        let mut fixture = create_hidden_outage_fixture();
+        for &now_ms in returns_ms {
+            fixture.harness.set_time(now_ms);
+            fixture.return_voter();
+            assert_eq!(fixture.find_reason(), None);
+        }
+        let request_ms = fixture.find_request_time(returns_ms[returns_ms.len() - 1]..9000);
+        assert_eq!(request_ms, Some(expected_ms), "returns_ms={returns_ms:?}");
+    }
+}
+
+#[test]
+fn a_delivering_fetch_postpones_the_deadlines_of_a_recovery_up_to_the_commit_timeout() {
+    // A Byzantine validator can return at any time, so a later return does not restart that timeout.
+    for (second_return_ms, expected_ms) in [(5000, 5950), (5350, 6300), (5400, 5950)] {
+        let mut fixture = create_hidden_outage_fixture();
+        let request_ms = (5000..9000).step_by(50).find(|&now_ms| {
+            fixture.harness.set_time(now_ms);
+            if [5000, second_return_ms].contains(&now_ms) {
+                fixture.return_voter();
+            }
+            fixture.views.handle_fetch_progress(&fixture.harness.env);
+            fixture.find_reason().is_some()
+        });
+        assert_eq!(request_ms, Some(expected_ms), "second_return_ms={second_return_ms}");
+    }
+}
+
+/// Validators 1 to 4 are near, and the leader keeps 3 and 4 from voting. The other two answer probes late.
+#[test]
+#[should_panic(expected = "the commit timeout is")]
+fn known_issue_late_probe_answers_of_byzantine_voters_raise_the_commit_timeout() {
+    let mut fixture = Fixture::new(find_view(false));
+    let Fixture { harness: Harness { keys, env, chain }, views } = &mut fixture;
+    let record = keys.commit_block(&keys.context.genesis_header, Vec::new()).record;
+    let mut certificate = (*record.proof.votes).clone();
+    let signer = certificate.signers[0];
+    certificate.signers = [0, 1, 2, 5, 6]
+        .map(|index| VoteSignature { validator: ValidatorIndex(index), ..signer })
+        .to_vec();
+    chain.last_commit_certificate = Some(Arc::new(certificate));
+    for peer in 1..7 {
+        let round_trip = Duration::from_millis(if peer < 5 { 1 } else { 350 });
+        env.peers.set_round_trip(ValidatorIndex(peer), Some(round_trip));
+    }
+    views.update_reachability(env, chain);
+    let timeout = views.pacemaker.find_deadline(env.now.monotonic, true);
+    let timeout_ms = timeout.get_duration_since(env.now.monotonic).as_millis();
+    assert!(timeout_ms <= 403, "the commit timeout is {timeout_ms} ms");
+}
+
+#[test]
+fn a_proposal_that_arrives_after_its_view_gives_the_next_leader_the_commit_timeout() {
+    for (is_previous_leader, expected_ms) in [(false, 5450), (true, 5950)] {
+        let mut fixture = create_hidden_outage_fixture();
+        fixture.return_voter();
+        let previous_leader = fixture.harness.chain.leader.unwrap();
+        let leader = fixture.replace_leader(ViewChangeReason::CommitOverdue);
+        let sender = if is_previous_leader { previous_leader } else { leader };
+        fixture.views.handle_outdated_proposal(sender);
+        assert_eq!(fixture.find_request_time(5000..9000), Some(expected_ms));
+    }
+}
+
+#[test]
+fn only_the_last_keepalive_of_the_leader_shows_that_it_hears_no_quorum() {
+    let mut fixture = create_distant_fixture();
+    fixture.commit_block(1000, 450);
+    let leader = fixture.harness.chain.leader.unwrap();
+    let follower = ValidatorIndex(leader.0 % 6 + 1);
+    for (sender, hears_quorum, expected) in [
+        (follower, false, None),
+        (leader, false, Some(ViewChangeReason::LeaderDisconnected)),
+        (leader, true, None),
+    ] {
+        fixture.views.handle_keepalive(&fixture.harness.chain, sender, hears_quorum);
+        assert_eq!(fixture.find_reason(), expected);
+    }
+}

@@ -224,15 +224,15 @@ impl Proposer {
         self.fetch_backlog_batches(env, batches, parent.height, parent.time_ms, 1);
     }
 
-    /// Fetches what the uncommitted closes will probably need, before an own view has started.
-    pub fn prefetch_before_view<M: From<Message> + 'static>(
+    /// Fetches what the closes after `parent` will probably need, before they can be proposed.
+    pub fn prefetch_after_block<M: From<Message> + 'static>(
         &mut self,
         env: &mut OwnedEnvironment<M>,
         batches: &mut impl BatchSource<M>,
-        committed: &BlockHeader,
+        parent: &BlockHeader,
     ) {
-        let start = (committed.height, committed.time_ms);
-        let last_height = committed.height.add_blocks(MAX_PIPELINE_DEPTH);
+        let start = (parent.height, parent.time_ms);
+        let last_height = parent.height.add_blocks(MAX_PIPELINE_DEPTH);
         if env.now.monotonic >= self.next_early_prefetch_at
             && !env.overload.is_overloaded()
             && self.fetch_predicted_batches(env, batches, start, last_height) > start

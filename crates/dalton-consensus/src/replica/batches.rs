@@ -127,6 +127,7 @@ impl<A: Application> Replica<A> {
 
     pub(super) fn handle_batch_arrival(&mut self, arrival: BatchArrival) {
         if arrival == BatchArrival::Awaited {
+            self.views.handle_fetch_progress(&self.env);
             if self.proposer.has_awaited_batches(&self.batches) {
                 self.propose_block();
             }

@@ -26,6 +26,9 @@ impl<A: Application> Replica<A> {
         view: View,
         proposal: Proposal,
     ) {
+        if view < self.chain.rules.get_view() {
+            return self.views.handle_outdated_proposal(sender);
+        }
         // A validator that is far behind keeps the latest proposals, to vote once it has caught up.
         let is_window_full =
             self.chain.view_proposals.len() as u64 >= MAX_EXECUTION_DEPTH + MAX_PIPELINE_DEPTH;
@@ -333,13 +336,7 @@ impl<A: Application> Replica<A> {
     }
 
     pub(super) fn propose_block(&mut self) {
-        let Self { env, chain, batches, proposer, .. } = self;
-        if self.next_leader.or(chain.leader) == Some(env.identity.index)
-            && !proposer.is_leading()
-            && env.recovery.are_commits_paused(env.now.monotonic)
-        {
-            proposer.prefetch_before_view(env, batches, chain.get_committed_header());
-        }
+        self.prefetch_backlog_batches();
         if let Some(proposal) = self.proposer.propose_block(
             &mut self.env,
             &self.chain,
@@ -347,7 +344,8 @@ impl<A: Application> Replica<A> {
             &mut self.cutoffs,
             &self.skips,
         ) {
-            self.accept_proposal(proposal);
+            let id = self.accept_proposal(proposal);
+            self.push_hidden_batches(&id);
             self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
         }
     }

@@ -9,6 +9,7 @@ mod epochs;
 mod execution;
 mod execution_job;
 mod handover;
+mod hidden_batches;
 mod load;
 mod omitted_batches;
 mod outage_votes;
@@ -181,6 +182,7 @@ impl<A: Application> Replica<A> {
                 | Message::Vote(_)
                 | Message::Status(_)
                 | Message::Keepalive
+                | Message::IsolatedKeepalive
                 | Message::ContactProbe(_)
                 | Message::ContactEcho(_)
                 | Message::RoundReports(_)
@@ -191,7 +193,8 @@ impl<A: Application> Replica<A> {
         match message {
             Message::Hello(hello) => self.handle_hello(sender, &hello),
             Message::Status(status) => self.handle_status(sender, status),
-            Message::Keepalive => {}
+            Message::Keepalive => self.views.handle_keepalive(&self.chain, sender, true),
+            Message::IsolatedKeepalive => self.views.handle_keepalive(&self.chain, sender, false),
             Message::Process(message) => {
                 self.processes.handle_message(&mut self.env, sender, *message)
             }
@@ -377,6 +380,7 @@ impl<A: Application> Replica<A> {
             self.env.timers.schedule(Timer::Execute, self.env.now.monotonic);
         }
         self.views.update_placement(&self.env, &self.chain);
+        self.views.announce_silent_peers(&mut self.env, &self.chain);
         self.handle_peer_change();
         self.send_keepalive();
         self.review_closes();

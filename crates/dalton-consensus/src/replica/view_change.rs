@@ -49,7 +49,10 @@ impl<A: Application> Replica<A> {
 
     pub(super) fn send_keepalive(&mut self) {
         if self.chain.leader == Some(self.env.identity.index) {
-            self.env.outbox.broadcast_message(Message::Keepalive);
+            self.env.outbox.broadcast_message(match self.env.is_quorum_reachable {
+                true => Message::Keepalive,
+                false => Message::IsolatedKeepalive,
+            });
         }
     }
 
