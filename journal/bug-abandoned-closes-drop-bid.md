@@ -50,6 +50,8 @@ if it lists a bid (`dalton-consensus/src/replica/outage_votes.rs`). The owners a
 
 It casts no time vote, because each would count as a missed close and widen its windows. It names no slot, or a partition in which everyone refused bids could end `complete`.
 
+The first version called a cutoff final once its auction had no extension left. A miss within 576 blocks of the last one can still extend it, so that now counts as open: `cutoff_is_final_only_if_a_miss_would_close_its_auction`.
+
 | Scenario | Before | After |
 | --- | --- | --- |
 | `bid-after-half-crashes.toml`, eight seeds | `missed`, one accepted bid late | `degraded`, none late |

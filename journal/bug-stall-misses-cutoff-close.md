@@ -11,3 +11,6 @@
 **Cost.** One lookup of the next cutoff per close. The simulator has its own timer, which is unchanged.
 
 **Test.** `protocol_thread_that_stalls_across_a_cutoff_still_votes_at_its_close` in `dalton-node/tests/cluster/clocks.rs` timed out without the fix.
+
+**A second cutoff.** An independent model tester then stalled most protocol threads for 800 ms, and a cutoff 100 to 200 ms after the first was `missed`. The close thread now gets every cutoff of the following second,
+which are at most 20. `each_cutoff_deadline_is_due_once_between_the_repetitions` covers that.

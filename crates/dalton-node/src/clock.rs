@@ -122,16 +122,17 @@ fn read_host_clocks() -> (RawInstant, SystemTime) {
 #[derive(Default)]
 struct CloseDeadlines {
     next_deadline: Option<MonotonicTime>,
-    /// For a cutoff's close after `next_deadline`, which no repetition of that would meet.
-    cutoff_deadline: Option<MonotonicTime>,
+    /// For the cutoffs' closes after `next_deadline`, which no repetition of that would meet.
+    cutoff_deadlines: Vec<MonotonicTime>,
     interval: Duration,
     last_read_at: MonotonicTime,
 }
 
 impl CloseDeadlines {
     /// No reading is used while voting pauses, so a past deadline is due again once it resumes.
-    fn set_deadline(&mut self, deadline: Option<MonotonicTime>) {
-        if std::mem::replace(&mut self.next_deadline, deadline).is_none() {
+    fn set_deadline(&mut self, deadline: Option<MonotonicTime>, has_resumed: bool) {
+        self.next_deadline = deadline;
+        if has_resumed {
             self.last_read_at = MonotonicTime(0);
         }
     }
@@ -144,8 +145,8 @@ impl CloseDeadlines {
             let interval_ns = self.interval.as_nanos() as u64;
             deadline.0 += (self.last_read_at.0 - deadline.0 + 1).next_multiple_of(interval_ns);
         }
-        let cutoff_deadline = self.cutoff_deadline.filter(|&it| it > self.last_read_at);
-        cutoff_deadline.into_iter().chain([*deadline]).min()
+        let cutoff_deadlines = self.cutoff_deadlines.iter().filter(|&&it| it > self.last_read_at);
+        cutoff_deadlines.copied().chain([*deadline]).min()
     }
 }
 
@@ -183,17 +184,20 @@ impl CloseTimer {
         Ok(timer)
     }
 
-    /// `cutoff_deadline` must change only together with `deadline`.
+    /// `cutoff_deadlines` must change only together with `deadline`.
     pub fn set_deadline(
         &mut self,
         deadline: Option<MonotonicTime>,
-        cutoff_deadline: Option<MonotonicTime>,
+        cutoff_deadlines: &[MonotonicTime],
         interval_ms: u64,
     ) {
-        if std::mem::replace(&mut self.armed_deadline, deadline) != deadline {
+        let previous = std::mem::replace(&mut self.armed_deadline, deadline);
+        if previous != deadline {
+            // While voting pauses, the deadline is absent or that of a later cutoff.
+            let has_resumed = previous.is_none_or(|previous| deadline < Some(previous));
             self.mailbox.update_state(|deadlines| {
-                deadlines.set_deadline(deadline);
-                deadlines.cutoff_deadline = cutoff_deadline;
+                deadlines.set_deadline(deadline, has_resumed);
+                cutoff_deadlines.clone_into(&mut deadlines.cutoff_deadlines);
                 deadlines.interval =
                     Duration::from_millis(interval_ms) / count_retry_periods(interval_ms) as u32;
             });
@@ -219,14 +223,14 @@ mod tests {
     }
 
     #[test]
-    fn a_cutoff_deadline_is_due_once_between_the_repetitions() {
+    fn each_cutoff_deadline_is_due_once_between_the_repetitions() {
         let mut deadlines = CloseDeadlines {
             next_deadline: Some(MonotonicTime(1000)),
-            cutoff_deadline: Some(MonotonicTime(1210)),
+            cutoff_deadlines: [1210, 1260, 1420].map(MonotonicTime).to_vec(),
             interval: Duration::from_nanos(150),
             last_read_at: MonotonicTime(0),
         };
-        for expected_ns in [1000, 1150, 1210, 1300] {
+        for expected_ns in [1000, 1150, 1210, 1260, 1300, 1420, 1450] {
             assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
             deadlines.last_read_at = MonotonicTime(expected_ns);
         }
@@ -236,9 +240,9 @@ mod tests {
     fn a_past_close_deadline_is_due_once_when_voting_resumes() {
         let interval = Duration::from_nanos(150);
         let mut deadlines = CloseDeadlines { interval, ..Default::default() };
-        for expected_ns in [1000, 1750] {
+        for (has_resumed, expected_ns) in [(true, 1000), (false, 1750)] {
             deadlines.last_read_at = MonotonicTime(1630);
-            deadlines.set_deadline(Some(MonotonicTime(1000)));
+            deadlines.set_deadline(Some(MonotonicTime(1000)), has_resumed);
             assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
         }
     }

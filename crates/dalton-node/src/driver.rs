@@ -293,7 +293,7 @@ impl Driver {
         let validator = self.machine.get_validator();
         self.close_timer.set_deadline(
             self.machine.get_close_deadline(),
-            validator.get_cutoff_deadline(),
+            validator.get_cutoff_deadlines(),
             validator.get_identity().context.parameters.block_interval_ms,
         );
         Ok(())

@@ -119,6 +119,9 @@ pub trait Application {
     /// committed state.
     fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool;
 
+    /// Like [`Self::is_cutoff_final`], in the state after the block of `overlay`.
+    fn is_cutoff_final_in(overlay: &Self::Overlay, cutoff_ms: Timestamp) -> bool;
+
     /// Returns the auctions that take bids at the last committed block's time.
     fn list_open_auctions(&self) -> Vec<AuctionId>;
 

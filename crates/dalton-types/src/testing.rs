@@ -344,6 +344,10 @@ impl Application for StubApplication {
         true
     }
 
+    fn is_cutoff_final_in(_: &Self::Overlay, _: Timestamp) -> bool {
+        true
+    }
+
     fn is_auction_extendable(&self, _: &crate::AuctionId) -> bool {
         false
     }

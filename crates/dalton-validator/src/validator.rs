@@ -158,9 +158,9 @@ impl Validator {
         self.replica.find_flush_deadline()
     }
 
-    /// Returns when to read the clock for a cutoff, if the earlier [`Event::Close`] is still queued.
-    pub fn get_cutoff_deadline(&self) -> Option<MonotonicTime> {
-        self.replica.get_cutoff_deadline()
+    /// Returns when to read the clock for the next cutoffs, if the earlier [`Event::Close`] is still queued.
+    pub fn get_cutoff_deadlines(&self) -> &[MonotonicTime] {
+        self.replica.get_cutoff_deadlines()
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -460,7 +460,7 @@ impl Validator {
             return Err(Refusal::Unavailable);
         }
         // The refusals below would rest on a stale ledger or an unchecked clock.
-        if !self.replica.is_available() {
+        if !self.replica.is_available() && !self.replica.can_admit_without_quorum(&transaction) {
             return Err(Refusal::Unavailable);
         }
         let time_ms = self.clock.read(now).to_timestamp();

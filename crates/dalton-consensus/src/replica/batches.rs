@@ -26,7 +26,9 @@ impl<A: Application> Replica<A> {
             return Ok(());
         }
         // A standby flushes too, so that its `Rejoin` commits before a quorum depends on it.
-        if !self.is_available() || !self.env.is_member || !self.env.peers.reaches_witness_stake() {
+        let is_connected =
+            self.is_available() && self.env.is_member && self.env.peers.reaches_witness_stake();
+        if !is_connected && !self.can_admit_without_quorum(&transaction) {
             return Err(Refusal::Unavailable);
         }
         if transaction.get_body().operation.is_bid() && !self.processes.is_registered(&self.env) {

@@ -25,10 +25,10 @@ impl<A: Application> Replica<A> {
         self.close_deadline
     }
 
-    /// Returns when to read the clock for the first cutoff after the next close, in case
+    /// Returns when to read the clock for the cutoffs soon after the next close, in case
     /// [`Self::handle_close`] has not been called for that close by then.
-    pub fn get_cutoff_deadline(&self) -> Option<MonotonicTime> {
-        self.close_deadline.and(self.cutoff_deadline)
+    pub fn get_cutoff_deadlines(&self) -> &[MonotonicTime] {
+        &self.cutoff_deadlines
     }
 
     /// Returns whether the clock has stepped back from a close at which this validator voted for
@@ -41,7 +41,7 @@ impl<A: Application> Replica<A> {
     /// Casts and returns the time vote for the last close up to `reading`, if one is due.
     pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         self.accept_arrivals();
-        let vote = self.cast_time_vote(reading);
+        let vote = self.cast_time_vote(reading).or_else(|| self.cast_outage_vote(reading));
         self.skips.update_own_list(&mut self.env, &self.chain, &self.time_voter);
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
         self.start_contact_round(self.time_voter.get_handled_close());
@@ -52,7 +52,7 @@ impl<A: Application> Replica<A> {
 
     fn cast_time_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         if !self.env.can_close() {
-            return self.cast_outage_vote(reading);
+            return None;
         }
         let timestamp_ms = reading.to_timestamp();
         let handled_close_ms = self.time_voter.get_handled_close();
@@ -189,11 +189,10 @@ impl<A: Application> Replica<A> {
 
     pub(super) fn update_close_deadline(&mut self) {
         let schedule = self.chain.get_schedule();
-        let close_ms = match self.env.can_close() {
-            true => Some(schedule.find_next_close(self.time_voter.get_handled_close())),
-            false => self.find_outage_close(self.env.now.to_timestamp()),
-        };
-        let Some(close_ms) = close_ms else {
+        let handled_ms = self.time_voter.get_handled_close();
+        let regular_ms = self.env.can_close().then(|| schedule.find_next_close(handled_ms));
+        let outage_ms = self.find_outage_close(self.env.now.to_timestamp());
+        let Some(close_ms) = regular_ms.into_iter().chain(outage_ms).min() else {
             self.close_deadline = None;
             return;
         };
@@ -202,9 +201,10 @@ impl<A: Application> Replica<A> {
         if !self.close_deadline.is_some_and(|deadline| tolerated.contains(&deadline)) {
             self.close_deadline = Some(close_at + CLOSE_DEADLINE_SLACK);
             let last_ms = close_ms.add_ms(MAX_CUTOFF_DEADLINE_LEAD_MS);
-            self.cutoff_deadline = iter_cutoff_closes(close_ms, last_ms, schedule.find_next_cutoff)
-                .next()
-                .map(|it| self.env.now.get_monotonic_time_at(it) + CUTOFF_DEADLINE_SLACK);
+            self.cutoff_deadlines =
+                iter_cutoff_closes(close_ms, last_ms, schedule.find_next_cutoff)
+                    .map(|it| self.env.now.get_monotonic_time_at(it) + CUTOFF_DEADLINE_SLACK)
+                    .collect();
         }
     }
 

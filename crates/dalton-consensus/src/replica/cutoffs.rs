@@ -1,5 +1,7 @@
 //! Connecting the cutoff certifier to the other components.
 
+use std::collections::BTreeSet;
+
 use dalton_availability::MAX_REQUESTED_BATCH_COUNT;
 use dalton_bft::ChainState;
 use dalton_closes::cutoff::{CutoffCertifier, CutoffContext, CutoffMessage, CutoffOutput};
@@ -57,8 +59,12 @@ impl<A: Application> Replica<A> {
 
     /// Call this at each tick.
     pub(super) fn review_cutoffs(&mut self) {
-        self.cutoffs
-            .review_closes(get_cutoff_lookup(&self.chain, self.time_voter.get_handled_close()));
+        let handled_ms = self.time_voter.get_handled_close();
+        self.cutoffs.review_closes(get_cutoff_lookup(
+            &self.chain,
+            &self.uncommitted_cutoffs,
+            handled_ms,
+        ));
         self.call_certifier(CutoffCertifier::advance_closes);
     }
 
@@ -66,9 +72,10 @@ impl<A: Application> Replica<A> {
         &mut self,
         call: impl FnOnce(&mut CutoffCertifier, &mut CutoffContext<'_>) -> T,
     ) -> T {
-        let Self { env, chain, batches, cutoffs, time_voter, .. } = self;
+        let Self { env, chain, batches, cutoffs, time_voter, uncommitted_cutoffs, .. } = self;
         let committed = &chain.tree.committed_header;
-        let find_next_cutoff = get_cutoff_lookup(chain, time_voter.get_handled_close());
+        let find_next_cutoff =
+            get_cutoff_lookup(chain, uncommitted_cutoffs, time_voter.get_handled_close());
         cutoffs.track_closes(committed.time_ms, env.now.to_timestamp(), find_next_cutoff);
         let mut context = CutoffContext {
             env,
@@ -83,9 +90,11 @@ impl<A: Application> Replica<A> {
 
 /// Returns the search for the cutoffs that need a certificate: the committed ones, and those of
 /// uncommitted blocks at which this validator can no longer vote. A backlog can create such a cutoff,
-/// and its next block should not wait for a commit and then for the reports.
+/// and its next block should not wait for a commit and then for the reports. `final_cutoffs` are the
+/// uncommitted ones at which it may still vote.
 fn get_cutoff_lookup(
     chain: &ChainState<impl Application>,
+    final_cutoffs: &BTreeSet<Timestamp>,
     handled_close_ms: Timestamp,
 ) -> impl Fn(Timestamp) -> Option<Timestamp> {
     let find_certified_block = || {
@@ -102,6 +111,7 @@ fn get_cutoff_lookup(
             tip.and_then(|tip| chain.get_cutoff_lookup(tip)(tip.time_ms.max(after_ms)));
         let committed = chain.get_application().find_next_cutoff(after_ms);
         let passed = uncommitted.filter(|&cutoff_ms| cutoff_ms <= handled_close_ms);
-        committed.into_iter().chain(passed).min()
+        let final_ms = final_cutoffs.range(after_ms.add_ms(1)..).next().copied();
+        committed.into_iter().chain(passed).chain(final_ms).min()
     }
 }

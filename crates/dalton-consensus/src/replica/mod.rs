@@ -32,7 +32,7 @@ use dalton_types::replica::{
 };
 use dalton_types::{
     Application, BlockHeader, CorrectedReading, Evidence, MonotonicTime, RecoveredState, Stake,
-    ValidatorIndex, Vote, VoteTarget,
+    Timestamp, ValidatorIndex, Vote, VoteTarget,
 };
 
 use self::execution_job::RunningExecution;
@@ -64,7 +64,9 @@ pub struct Replica<A: Application> {
     abstention: Abstention,
     skips: SkipTable,
     close_deadline: Option<MonotonicTime>,
-    cutoff_deadline: Option<MonotonicTime>,
+    cutoff_deadlines: Vec<MonotonicTime>,
+    /// The final cutoffs that only executed blocks have created.
+    uncommitted_cutoffs: BTreeSet<Timestamp>,
     /// The leader of the requested view or of the next epoch. It receives every time vote in advance.
     next_leader: Option<ValidatorIndex>,
 
@@ -116,7 +118,8 @@ impl<A: Application> Replica<A> {
             skips: SkipTable::default(),
             abstention: Abstention::default(),
             close_deadline: None,
-            cutoff_deadline: None,
+            cutoff_deadlines: Vec::new(),
+            uncommitted_cutoffs: BTreeSet::new(),
             next_leader: None,
             tallies: VoteTallies::new(Arc::clone(&context)),
             sent_votes: Vec::new(),
@@ -385,6 +388,7 @@ impl<A: Application> Replica<A> {
         self.send_keepalive();
         self.review_closes();
         self.update_clean_stops();
+        self.track_uncommitted_cutoffs();
         self.update_close_deadline();
         self.reserve_slots();
         self.request_blocks();

@@ -1,4 +1,4 @@
-//! Cutoff votes without a quorum.
+//! Bids and cutoff votes while no quorum is reachable, or no block commits.
 //!
 //! A validator that hears no quorum abstains, so that the close is missed and the auction's outage rule
 //! applies. Where that rule closes the auction anyway, an abstention would only make its bids late.
@@ -7,22 +7,73 @@ use std::collections::BTreeSet;
 
 use dalton_availability::VoteKind;
 use dalton_closes::list_unextendable_bids;
+use dalton_types::replica::{BatchLookup, ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
-    Application, BatchId, BidStatement, CUTOFF_GUARD_MS, CorrectedReading, Digest, TimeReading,
-    Timestamp,
+    Application, BID_SLOT_WINDOW_MS, BatchId, BidStatement, CUTOFF_GUARD_MS, CorrectedReading,
+    Digest, MAX_CUTOFF_CERTIFICATES_PER_BLOCK, TimeReading, Timestamp, Transaction,
 };
 
 use super::Replica;
 use crate::timing::READING_WINDOW_MS;
 
 impl<A: Application> Replica<A> {
-    /// Returns the close of the next cutoff after `now_ms`, if it is final and has not been handled.
+    /// Returns whether `transaction` is a bid for a final cutoff that can count although no quorum is
+    /// reachable. So much stake must hear this validator that only Byzantine validators could complete
+    /// a quorum without it.
+    pub fn can_admit_without_quorum(&self, transaction: &Transaction) -> bool {
+        let Self { env, chain, .. } = self;
+        let is_final = |&cutoff_ms: &Timestamp| {
+            cutoff_ms.subtract_ms(CUTOFF_GUARD_MS) > env.now.to_timestamp()
+                && chain.application.is_cutoff_final(cutoff_ms)
+        };
+        !env.is_quorum_reachable
+            && env.can_use_bid_slots()
+            && !env.is_stopping
+            && chain.get_lag_blocks() <= MAX_LAG_BLOCKS
+            && (transaction.get_body().operation.get_bid_auction())
+                .and_then(|auction| chain.application.find_auction_cutoff(&auction))
+                .is_some_and(|cutoff_ms| is_final(&cutoff_ms))
+            && (env.peers.reaches_witness_stake()
+                || env.peers.reaches_half_of_stake(env.now.monotonic))
+    }
+
+    /// Call this at each tick. While commits pause, an executed block can create a cutoff that the
+    /// schedule lacks until it has passed.
+    pub(super) fn track_uncommitted_cutoffs(&mut self) {
+        let Self { env, chain, uncommitted_cutoffs, .. } = self;
+        let (now_ms, application) = (env.now.to_timestamp(), &chain.application);
+        let is_uncommitted = |&cutoff_ms: &Timestamp| {
+            cutoff_ms > chain.tree.committed_header.time_ms
+                && application.find_next_cutoff(cutoff_ms.subtract_ms(1)) != Some(cutoff_ms)
+        };
+        uncommitted_cutoffs.retain(is_uncommitted);
+        let tip = chain.tree.executed.values().next_back().map(|block| &block.header);
+        if env.recovery.are_commits_paused(env.now.monotonic)
+            && uncommitted_cutoffs.len() < MAX_CUTOFF_CERTIFICATES_PER_BLOCK
+            && let Some(overlay) = tip.and_then(|tip| chain.find_overlay(tip))
+            && let Some(cutoff_ms) = A::find_next_cutoff_in(overlay, now_ms).filter(is_uncommitted)
+            && A::is_cutoff_final_in(overlay, cutoff_ms)
+        {
+            uncommitted_cutoffs.insert(cutoff_ms);
+        }
+        // Its bid slots are not open, and no regular flush is timed for its close.
+        if uncommitted_cutoffs.range(now_ms..now_ms.add_ms(BID_SLOT_WINDOW_MS)).next().is_some() {
+            env.timers.schedule(Timer::Flush, env.now.monotonic);
+        }
+    }
+
+    /// Returns the close of the next final cutoff after `now_ms` that is unhandled, and at which this
+    /// validator would cast no time vote.
     pub(super) fn find_outage_close(&self, now_ms: Timestamp) -> Option<Timestamp> {
         let application = &self.chain.application;
         let after_ms = now_ms.max(self.time_voter.get_handled_close().add_ms(CUTOFF_GUARD_MS));
-        let cutoff_ms = application.find_next_cutoff(after_ms)?;
-        (self.env.can_use_bid_slots() && application.is_cutoff_final(cutoff_ms))
-            .then(|| cutoff_ms.subtract_ms(CUTOFF_GUARD_MS))
+        let committed_ms = (!self.env.can_close())
+            .then(|| application.find_next_cutoff(after_ms))
+            .flatten()
+            .filter(|&cutoff_ms| application.is_cutoff_final(cutoff_ms));
+        let uncommitted_ms = self.uncommitted_cutoffs.range(after_ms.add_ms(1)..).next().copied();
+        let cutoff_ms = committed_ms.into_iter().chain(uncommitted_ms).min()?;
+        self.env.can_use_bid_slots().then(|| cutoff_ms.subtract_ms(CUTOFF_GUARD_MS))
     }
 
     /// Casts a cutoff vote, but no time vote, if `reading` is at such a close and a bid needs the vote.
@@ -32,19 +83,9 @@ impl<A: Application> Replica<A> {
         self.time_voter.pass_close(close_ms);
         let (cutoff_ms, closed_at) =
             (close_ms.add_ms(CUTOFF_GUARD_MS), reading.get_monotonic_time_at(close_ms));
-        let batches = self.batches.list_batches(
-            &self.env,
-            &self.chain,
-            VoteKind::Cutoff,
-            close_ms,
-            closed_at,
-        );
-        let bids = self.list_bid_hashes(batches.iter(), cutoff_ms);
-        // A bid whose batch has expired can count only in a pinned close, which needs a missed one.
-        if bids.is_empty()
-            || !bids.is_superset(
-                &self.list_bid_hashes(self.time_voter.iter_listed_batches(), cutoff_ms),
-            )
+        let Self { env, chain, .. } = self;
+        let batches = self.batches.list_batches(env, chain, VoteKind::Cutoff, close_ms, closed_at);
+        if !self.needs_outage_vote(&batches, cutoff_ms)
             || self.batches.has_premature_reservation(&self.env, close_ms)
         {
             return None;
@@ -66,17 +107,22 @@ impl<A: Application> Replica<A> {
         Some(time_reading)
     }
 
-    fn list_bid_hashes<'a>(
-        &self,
-        ids: impl Iterator<Item = &'a BatchId>,
-        cutoff_ms: Timestamp,
-    ) -> BTreeSet<Digest> {
-        let bids = list_unextendable_bids(
-            &self.chain.application,
-            &self.batches,
-            ids,
-            cutoff_ms..=cutoff_ms,
-        );
-        bids.into_iter().map(|(_, bid)| bid.hash_with_signatures()).collect()
+    fn needs_outage_vote(&self, batches: &[BatchId], cutoff_ms: Timestamp) -> bool {
+        let application = &self.chain.application;
+        if self.uncommitted_cutoffs.contains(&cutoff_ms) {
+            return (batches.iter())
+                .flat_map(|id| self.batches.list_transactions(application.get_context(), id))
+                .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())
+                .any(|auction| application.find_auction_cutoff(&auction).is_none());
+        }
+        let list_hashes = |ids: &mut dyn Iterator<Item = &BatchId>| -> BTreeSet<Digest> {
+            let bids =
+                list_unextendable_bids(application, &self.batches, ids, cutoff_ms..=cutoff_ms);
+            bids.into_iter().map(|(_, bid)| bid.hash_with_signatures()).collect()
+        };
+        let bids = list_hashes(&mut batches.iter());
+        // A bid whose batch has expired can count only in a pinned close, which needs a missed one.
+        !bids.is_empty()
+            && bids.is_superset(&list_hashes(&mut self.time_voter.iter_listed_batches()))
     }
 }

@@ -31,6 +31,13 @@ pub(crate) struct Extension {
     delay_ms: u64,
 }
 
+impl Extension {
+    /// Returns whether a miss at `height` can still belong to the same outage.
+    pub(super) fn may_repeat_at(&self, height: Height) -> bool {
+        height <= self.first_height.add_blocks(MAX_BACKLOG_BLOCKS)
+    }
+}
+
 /// Returns the end of `term_ms`, or keeps its duration if `cutoff_ms` is not within it.
 pub(super) fn compute_moved_maturity(term_ms: Range<Timestamp>, cutoff_ms: Timestamp) -> Timestamp {
     match term_ms.contains(&cutoff_ms) {
@@ -67,7 +74,7 @@ impl MarketExecution<'_> {
         let previous = self.market.extensions.get(&id).filter(|previous| {
             is_missed
                 && (previous.may_be_in_backlog || may_be_in_backlog)
-                && self.height <= previous.first_height.add_blocks(MAX_BACKLOG_BLOCKS)
+                && previous.may_repeat_at(self.height)
         });
         let first_height = previous.map_or(self.height, |previous| previous.first_height);
         let backlog_ms =

@@ -187,15 +187,16 @@ impl Market {
         self.open_books.range(first..).next().map(|(&(cutoff_ms, _), _)| cutoff_ms)
     }
 
-    /// Returns whether a missed close would neither extend nor void an auction with this cutoff.
-    pub fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool {
+    /// Returns whether a missed close after `height` would neither extend nor void an auction with this cutoff.
+    pub fn is_cutoff_final(&self, cutoff_ms: Timestamp, height: Height) -> bool {
         let keys = self.open_books.range((cutoff_ms, AuctionId::ZERO)..).map(|(key, _)| key);
-        keys.take_while(|key| key.0 == cutoff_ms).map(|key| &self.auctions[&key.1]).all(|auction| {
-            match auction.terms.outage_rule {
+        keys.take_while(|key| key.0 == cutoff_ms).all(|(_, id)| {
+            match self.auctions[id].terms.outage_rule {
                 OutageRule::Close => true,
                 OutageRule::Void | OutageRule::Extend { .. } => false,
                 OutageRule::ExtendThenClose { max_extension_count, .. } => {
-                    auction.extension_count >= max_extension_count
+                    self.auctions[id].extension_count >= max_extension_count
+                        && !self.extensions.get(id).is_some_and(|it| it.may_repeat_at(height))
                 }
             }
         })

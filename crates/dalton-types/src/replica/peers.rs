@@ -286,6 +286,15 @@ impl Peers {
                 >= validators.get_witness_stake()
     }
 
+    /// Returns whether this validator and the peers that it exchanges messages with now hold half of the stake.
+    pub fn reaches_half_of_stake(&self, now: MonotonicTime) -> bool {
+        let since = now.add_ns(-(MAX_CONTACT_AGE.as_nanos() as i64));
+        let members = (self.iter_heard(since))
+            .filter(|&index| !self.get_status(index).silent_peers.contains(self.own_index));
+        let validators = &self.context.validators;
+        2 * validators.sum_stake(members).0 >= validators.get_total_stake().0
+    }
+
     /// Returns whether `indexes`, which are distinct, include an honest validator.
     pub fn has_witness_stake(&self, indexes: impl Iterator<Item = ValidatorIndex>) -> bool {
         self.context.validators.sum_stake(indexes) >= self.context.validators.get_witness_stake()

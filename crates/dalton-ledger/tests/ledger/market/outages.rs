@@ -83,6 +83,29 @@ fn extend_rule_moves_the_cutoff_the_schedule_and_the_maturity() {
 }
 
 #[test]
+fn cutoff_is_final_only_if_a_miss_would_close_its_auction() {
+    let extend_once = OutageRule::ExtendThenClose {
+        extension_ms: 1_000_000,
+        max_extension_count: 1,
+        extends_degraded_close: false,
+    };
+    let is_final = |harness: &Harness, id| {
+        harness.fixture.ledger.is_cutoff_final(harness.get_auction(id).summary.cutoff_ms)
+    };
+    let extend = OutageRule::Extend { extension_ms: 3000 };
+    for outage_rule in [OutageRule::Close, OutageRule::Void, extend, extend_once] {
+        let mut harness = Harness::new();
+        let id = harness.create_auction(AuctionTerms { outage_rule, ..harness.create_terms() });
+        assert_eq!(is_final(&harness, id), outage_rule == OutageRule::Close, "{outage_rule:?}");
+    }
+    let mut harness = Harness::new();
+    let id = miss_cutoff_close(&mut harness, extend_once);
+    assert!(!is_final(&harness, id), "a miss in the same backlog extends it again");
+    (0..600).for_each(|_| drop(harness.commit_after(1)));
+    assert!(is_final(&harness, id));
+}
+
+#[test]
 fn extension_keeps_its_distance_from_other_cutoffs() {
     for (offset_ms, expected_offset_ms) in [(-10, 40), (0, 0), (10, 10), (50, 0)] {
         let mut harness = Harness::new();
