@@ -11,6 +11,6 @@ as if it had run through the step. The rule for running validators then applies 
 
 **Cost.** 18 bytes per validator in the calibration, in the same layout. A repair by 1 s during a restart is now slewed while a validator is down and another keeps the error, like one without a restart.
 
-**What remains.** A reboot ends the uptime, so a leap second during one is still followed.
+**What remains.** A reboot ends the uptime, so a leap second during one is still followed: `known_issue_leap_second_during_a_reboot_steps_clocks_while_a_validator_is_down`.
 
 **Test.** `leap_second_during_a_restart_steps_no_clock_while_a_validator_is_down` in `dalton-clock/tests/mesh/source_changes.rs`: both directions, one to three restarts and 12 seeds. Its first case was an expected failure before.

@@ -271,6 +271,19 @@ fn leap_second_during_a_restart_steps_no_clock_while_a_validator_is_down() {
     }
 }
 
+/// A reboot ends the uptime, against which a process recognizes the leap second.
+#[test]
+#[should_panic(expected = "exceeds spread 50 ms or error 50 ms")]
+fn known_issue_leap_second_during_a_reboot_steps_clocks_while_a_validator_is_down() {
+    let mut mesh = step_sources_during_downtime(SECOND, None, 1);
+    mesh.machines[2].clock = None;
+    mesh.run_for(400 * MILLISECOND);
+    mesh.machines[2].reset_uptime(mesh.now_ns);
+    mesh.start_process(2);
+    mesh.run_for(5 * SECOND);
+    mesh.run_for(5 * SECOND).assert_within(50.0, 50.0);
+}
+
 /// The chain must wait for 3 s, because its last block is ahead of the repaired sources.
 #[test]
 fn repaired_majority_does_not_step_to_a_minority_that_is_after_the_last_block() {
