@@ -178,14 +178,11 @@ fn known_issue_briefly_congested_links_delay_transfers_in_some_seeds() {
 }
 
 #[test]
-#[should_panic(expected = "commits paused")]
-fn known_issue_loss_of_half_the_packets_pauses_commits_in_some_seeds() {
+fn loss_of_half_the_packets_pauses_commits_in_no_seed() {
     let scenario = read_scenario(Path::new("tests/scenarios/backlog-after-heavy-loss.toml"));
     let reports = simulate_seeds(&scenario, 2..14);
-    assert_only_allowed_failures(&reports, &["fair_capacity"]);
-    // The expected failure must not hide a halt for the whole 35 s of the loss.
-    let gaps_ms = check_commit_gaps(&reports, 4000.0, 9000.0);
-    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= 2000.0), "commits paused for {gaps_ms:?} ms");
+    assert_only_allowed_failures(&reports, &[]);
+    check_commit_gaps(&reports, 2000.0, 2000.0);
 }
 
 /// Returns each report's longest commit gap, in ascending order. Their median and their maximum
