@@ -15,7 +15,7 @@ from ..formats.certificates import (
 )
 from ..formats.cutoff_certificates import verify_cutoff_certificate
 from ..formats.events import verify_block_content
-from ..formats.genesis import Genesis
+from ..formats.genesis import CONFIGURATION_COUNT, Genesis
 from ..formats.requests import (
     AccountQuery,
     ArchivesQuery,
@@ -100,6 +100,27 @@ def verify_answer(genesis: Genesis, answer: Answer) -> None:
             )
 
 
+def verify_configurations(evidence: Evidence, verdict: Verdict) -> None:
+    """Each block's configuration must count exactly the recovery blocks below it."""
+    genesis, next_height, recovery_counts = evidence.genesis, 1, {0}
+    for block in evidence.blocks:
+        header = block.certified.header
+        if header.height != next_height:
+            # The missing blocks may have been recoveries.
+            recovery_counts = set(range(min(recovery_counts), CONFIGURATION_COUNT))
+        number = genesis.find_configuration_number(header.configuration_hash)
+        hashes = () if number is None else genesis.configuration_hashes[number]
+        counts = {count for count, item in enumerate(hashes) if item == header.configuration_hash}
+        verdict.add_case(
+            bool(counts & recovery_counts),
+            f"the configuration of block {header.height} follows {sorted(counts)} recoveries, "
+            f"but the chain has {sorted(recovery_counts)}",
+        )
+        step = int(block.time_votes.recovery is not None)
+        recovery_counts = {count + step for count in counts & recovery_counts or recovery_counts}
+        next_height = header.height + 1
+
+
 def check_valid_proofs(evidence: Evidence) -> Verdict:
     """Every frame decodes, and every certificate, block and statement verifies."""
     verdict = Verdict(len(evidence.protocol_errors), list(evidence.protocol_errors))
@@ -112,6 +133,7 @@ def check_valid_proofs(evidence: Evidence) -> Verdict:
     for answer in evidence.answers:
         with verify_case(verdict, f"validator {answer.validator} at {answer.received_ms}"):
             verify_answer(evidence.genesis, answer)
+    verify_configurations(evidence, verdict)
     return verdict
 
 

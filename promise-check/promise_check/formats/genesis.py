@@ -20,8 +20,8 @@ ROLE_BITS = ("operator", "issuer", "recovery", "auditor")
 @dataclass(frozen=True)
 class Genesis:
     chain_id: bytes
-    # By configuration number, the hash after each possible count of recoveries.
-    configuration_hashes: tuple[frozenset[bytes], ...]
+    # By configuration number, and then by the count of recoveries before it.
+    configuration_hashes: tuple[tuple[bytes, ...], ...]
     public_keys: tuple[bytes, ...]
     stakes: tuple[int, ...]
     block_interval_ms: int
@@ -105,7 +105,7 @@ def load_genesis(path: Path) -> Genesis:
     return Genesis(
         chain_id=hash_sha256(bytes(encoding)),
         configuration_hashes=tuple(
-            frozenset(
+            tuple(
                 hash_sha256(
                     encode_integer(number, 8) + encode_parameters(document, count) + entries
                 )
