@@ -222,6 +222,8 @@ pub struct FaultSchedule {
     inserted_count: usize,
     rolling_restart_count: usize,
     state: FaultState,
+    /// The machines whose index has no validator. They do not start.
+    vacant: ValidatorMask,
     rng: SeededRng,
 }
 
@@ -237,11 +239,13 @@ impl FaultSchedule {
             }
         }
         let rng = create_rng(scenario.seed, "faults");
+        let vacant = plan.get_all() - plan.get_genesis_validators();
         Self {
             inserted_count: pending.len(),
             rolling_restart_count: 0,
             pending,
-            state: FaultState::default(),
+            state: FaultState { down: vacant, ..FaultState::default() },
+            vacant,
             rng,
             plan,
         }
@@ -268,7 +272,9 @@ impl FaultSchedule {
         let FaultState { down, paused, .. } = self.state;
         let event = match event {
             FaultEvent::Kill(validators) => FaultEvent::Kill(validators - down),
-            FaultEvent::Restart(validators) => FaultEvent::Restart(validators & down),
+            FaultEvent::Restart(validators) => {
+                FaultEvent::Restart((validators & down) - self.vacant)
+            }
             FaultEvent::Pause(validators) => FaultEvent::Pause(validators - down - paused),
             FaultEvent::Suspend(validators) => FaultEvent::Suspend(validators - down - paused),
             FaultEvent::Resume(validators) => FaultEvent::Resume(validators & paused),
@@ -279,6 +285,11 @@ impl FaultSchedule {
         }
         self.state.apply_event(event);
         Some(event)
+    }
+
+    pub fn set_vacancy(&mut self, index: ValidatorIndex, is_vacant: bool) {
+        self.vacant =
+            if is_vacant { self.vacant | index.into() } else { self.vacant - index.into() };
     }
 
     pub fn insert_event(&mut self, at: ReferenceTime, event: FaultEvent, duration_s: Option<f64>) {

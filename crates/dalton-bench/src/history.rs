@@ -240,6 +240,7 @@ pub enum Purpose {
     SealedAuction { auction: u32 },
     SealedBid { auction: u32, bid_id: u32, version: u8 },
     SealedProbeBid { auction: u32, lead_ms: i32 },
+    Operation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -251,7 +252,7 @@ pub enum AuctionIndex {
 impl Purpose {
     pub fn get_auction(self) -> Option<AuctionIndex> {
         match self {
-            Self::Transfer => None,
+            Self::Transfer | Self::Operation => None,
             Self::Announcement { auction }
             | Self::Bid { auction }
             | Self::ProbeBid { auction, .. } => Some(AuctionIndex::Unsealed(auction)),

@@ -1,6 +1,6 @@
 //! A validated scenario with everything resolved that does not depend on the course of the run.
 
-use dalton_types::{Digest, Parameters, Stake, ValidatorIndex, ValidatorMask};
+use dalton_types::{Digest, OperatorControls, Parameters, Stake, ValidatorIndex, ValidatorMask};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -100,7 +100,27 @@ impl Plan {
             let message = "load.entry_weights must be positive for a validator that has a client";
             return Err(ScenarioError::Invalid(message.to_owned()));
         }
+        plan.add_spare_validators();
         Ok(plan)
+    }
+
+    /// Appends the machines that are not in the genesis. They have no clients of their own.
+    fn add_spare_validators(&mut self) {
+        for _ in 0..self.scenario.operations.map_or(0, |config| config.spare_validator_count) {
+            let neighbour =
+                &self.validators[self.validators.len() - self.scenario.validators.count];
+            self.validators.push(ValidatorPlan {
+                group: ValidatorIndex(self.count_groups() as u16),
+                stake: Stake(0),
+                region: neighbour.region,
+                clock: ClockPlan::default(),
+                behaviours: Vec::new(),
+            });
+        }
+    }
+
+    pub fn get_genesis_validators(&self) -> ValidatorMask {
+        ValidatorMask::from_count(self.scenario.validators.count)
     }
 
     /// Divides each validator's `load.entry_weights` among its clients, if the key is set.
@@ -124,7 +144,7 @@ impl Plan {
     }
 
     pub fn get_parameters(&self) -> Parameters {
-        let defaults = Parameters::new(self.validators.len());
+        let defaults = Parameters::new(self.scenario.validators.count);
         let snapshot_interval = self.scenario.snapshot_interval_blocks;
         Parameters {
             block_interval_ms: self.scenario.block_interval_ms,
@@ -136,6 +156,8 @@ impl Plan {
                 .unwrap_or(defaults.batch_quota_bytes),
             capacity: self.scenario.capacity,
             recovery_leaders: self.scenario.validators.recovery_leaders.clone(),
+            operator_controls: (self.scenario.operations)
+                .map(|_| OperatorControls { recovery_delay_ms: 1000 }),
             ..defaults
         }
     }

@@ -347,6 +347,7 @@ impl<S: Signer> TransactionFactory<S> {
                 let auction = &self.sealed_auctions[auction as usize];
                 auction.create_bid(&self.plan, self.chain_id, request.sender, (bid_id, 1), &mut rng)
             }
+            Purpose::Operation => unreachable!("the simulator signs the load of [operations]"),
         };
         let signer = &self.accounts.keys[request.sender as usize];
         let body = TransactionBody {

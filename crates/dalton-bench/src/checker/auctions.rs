@@ -226,8 +226,9 @@ impl AuctionChecker {
             let awaits_new_key = auction.creation_result
                 == Some(TransactionResult::SealingKeyUnavailable)
                 && self.update_times.iter().any(is_recent);
+            let is_halted = auction.creation_result == Some(TransactionResult::MarketHalted);
             (auction.is_created() && cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS)
-                || (!awaits_new_key && timeline.find_effects(creation).is_empty())
+                || (!awaits_new_key && !is_halted && timeline.find_effects(creation).is_empty())
         });
         let (plan, effects) =
             (timeline.get_plan_at(cutoff), timeline.find_effects(arrival..cutoff));

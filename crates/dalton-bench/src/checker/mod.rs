@@ -107,7 +107,7 @@ impl Checker {
             timeline: FaultTimeline::new(&plan),
             report: Report {
                 seed: plan.scenario.seed,
-                validator_count: plan.validators.len(),
+                validator_count: plan.scenario.validators.count,
                 ..Report::default()
             },
             plan,
@@ -282,12 +282,31 @@ impl Checker {
                 self.votes.add_rollback(validators);
             }
             FaultEvent::Simulated(SimulatedFault::Restake { .. }) => {
-                self.auctions.add_configuration_update(at);
+                self.add_configuration_update(at);
             }
             // The others show in observations and in later faults.
             FaultEvent::Simulated(_) | FaultEvent::Stop { .. } => {}
             _ => self.change_faults(at, event),
         }
+    }
+
+    /// States that an update is submitted at `at`.
+    pub fn add_configuration_update(&mut self, at: ReferenceTime) {
+        self.auctions.add_configuration_update(at);
+    }
+
+    /// Adds the cutoff of an auction that the plan does not list.
+    pub fn add_cutoff(&mut self, cutoff: ReferenceTime) {
+        self.context.cutoffs.insert(cutoff);
+    }
+
+    pub fn add_successful_operation(&mut self, kind: String) {
+        self.context.report.successful_kinds.insert(kind);
+    }
+
+    /// Returns the plan with the stakes of the latest epoch.
+    pub fn get_plan(&self) -> &Arc<Plan> {
+        &self.context.plan
     }
 
     /// States that the runner keeps the honest validators from connecting until `at`.
@@ -335,7 +354,7 @@ impl Checker {
         self.transactions.finish(context);
         self.stalls.finish(context);
         let Context { plan, mut report, .. } = self.context;
-        report.silent_validator_count = (plan.get_all() - self.active).get_count();
+        report.silent_validator_count = (plan.get_genesis_validators() - self.active).get_count();
         report.resources = resources;
         report.check_expectations(&plan.scenario.expect);
         report
@@ -345,6 +364,10 @@ impl Checker {
         if epoch <= self.epoch {
             return;
         }
+        // A spare machine has no index in the set yet.
+        let mut stakes = stakes.to_vec();
+        stakes.resize(self.context.plan.validators.len(), Stake(0));
+        let stakes = &stakes[..];
         self.epoch = epoch;
         self.context.report.epoch_change_count += 1;
         self.votes.add_epoch(epoch, stakes);

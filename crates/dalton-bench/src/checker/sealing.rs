@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use dalton_types::{AuctionId, AuctionPhase, SealedAuction};
+use dalton_types::{AuctionId, AuctionPhase, OutageRule, SealedAuction, VoidReason};
 
 use super::Context;
 use crate::history::ReferenceTime;
@@ -48,6 +48,13 @@ impl SealingChecker {
                     update_maximum(&mut figures.result_max_ms, at.get_ms_since(cutoff));
                 }
                 AuctionPhase::Open => {}
+                // Only the load of `[operations]` has these causes.
+                AuctionPhase::Voided {
+                    reason: VoidReason::Cancelled | VoidReason::AuctioneerInArrears,
+                    ..
+                } => {}
+                AuctionPhase::Voided { reason: VoidReason::MissedCutoffClose, .. }
+                    if auction.terms.outage_rule == OutageRule::Void => {}
                 AuctionPhase::Closed | AuctionPhase::Opening
                     if end.get_ms_since(*at) < OPENING_TIMEOUT_MS => {}
                 phase => failures.push(format!("sealed auction {id} has no result: {phase:?}")),

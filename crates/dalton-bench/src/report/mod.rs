@@ -2,7 +2,7 @@
 
 mod guarantee;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -102,6 +102,9 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// Missed `[expect]` bounds, and failures of the run such as a validator that exited.
     pub failures: Vec<String>,
+    /// With `[operations]`: the kinds of operations and changes that have succeeded.
+    #[serde(skip)]
+    pub successful_kinds: BTreeSet<String>,
 }
 
 /// The mean duration of each stage from a submission to its commit, in order, and then the p99s.

@@ -111,6 +111,7 @@ impl RunFile {
             };
         }
         ensure!(!plan.has_liars_by_leader_order(), "only `simulate` has first_leaders");
+        ensure!(scenario.operations.is_none(), "only `simulate` has [operations]");
         spec.chain_name = find_chain_name(plan, spec.create_genesis());
         let layout = Layout::create(directory, &spec, |index, config| {
             // The load generators use neither TLS nor keys.

@@ -154,6 +154,9 @@ impl Generator<'_> {
     /// Returns every list of stakes that the run can reach. An update may never commit.
     fn draw_restakes(&mut self) -> Vec<Vec<u64>> {
         let mut stake_sets = vec![self.scenario.validators.stakes.clone()];
+        if self.scenario.operations.is_some() {
+            return stake_sets;
+        }
         let restake_count = self.rng.random_range(0..4_usize).saturating_sub(1);
         for validator in (0..stake_sets[0].len() as u16).sample(&mut self.rng, restake_count) {
             let stake = self.rng.random_range(0..=2 * stake_sets[0][usize::from(validator)]);

@@ -7,6 +7,7 @@ mod chaos;
 mod fault;
 mod load;
 mod network;
+mod operations;
 mod resizing;
 mod sealed_auctions;
 mod selector;
@@ -18,6 +19,7 @@ pub use chaos::ChaosConfig;
 pub use fault::{Direction, FaultConfig, FaultKind};
 pub use load::{AuctionConfig, LoadConfig, MixEntry, OperationKind, RateSegment};
 pub use network::NetworkConfig;
+pub use operations::OperationsConfig;
 pub use sealed_auctions::SealedAuctionConfig;
 pub use selector::Selector;
 use serde::Deserialize;
@@ -62,6 +64,8 @@ pub struct Scenario {
     pub auctions: Vec<AuctionConfig>,
     /// Simulated validators generate sealing keys only if there is one.
     pub sealed_auctions: Vec<SealedAuctionConfig>,
+    /// Only the simulator has this load.
+    pub operations: Option<OperationsConfig>,
     pub faults: Vec<FaultConfig>,
     pub byzantine: Vec<ByzantineConfig>,
     pub chaos: Option<ChaosConfig>,
@@ -98,6 +102,7 @@ impl Default for Scenario {
             load: LoadConfig::default(),
             auctions: Vec::new(),
             sealed_auctions: Vec::new(),
+            operations: None,
             faults: Vec::new(),
             byzantine: Vec::new(),
             chaos: None,

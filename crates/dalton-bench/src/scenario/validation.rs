@@ -48,6 +48,7 @@ impl Scenario {
         self.validate_load()?;
         self.validate_auctions()?;
         self.sealed_auctions.iter().try_for_each(|config| config.validate(self))?;
+        self.operations.iter().try_for_each(|config| config.validate(self))?;
         self.validate_faults()?;
         self.validate_behaviours()?;
         Report::check_field_names(self.expect.keys()).map_err(ScenarioError::Invalid)

@@ -26,7 +26,7 @@ use super::signature::SimulatedKey;
 use super::world::World;
 use crate::checker::Checker;
 use crate::client_routes::list_routes;
-use crate::history::{Outcome, Position, ReferenceTime, TransactionRecord};
+use crate::history::{Outcome, Position, Purpose, ReferenceTime, TransactionRecord};
 use crate::plan::create_rng;
 use crate::workload::{Accounts, Request, TransactionFactory, Workload};
 
@@ -82,7 +82,8 @@ pub enum ClientRequest {
 const LOGGED_AGE_MS: f64 = 1000.0;
 
 struct Submission {
-    request: Request,
+    send_at: ReferenceTime,
+    purpose: Purpose,
     transaction: Transaction,
 }
 
@@ -194,15 +195,21 @@ impl Clients {
             }
         }
         while let Some(request) = self.workload.next_if(|request| request.send_at < end) {
-            self.start_submission(request);
+            let Request { client, send_at, purpose, .. } = request;
+            let transaction = self.factory.create_transaction(&request);
+            self.start_submission(client, send_at, purpose, transaction);
         }
         std::mem::take(&mut self.inputs)
     }
 
-    fn start_submission(&mut self, request: Request) {
-        let Request { client: index, send_at, .. } = request;
-        let (client, transaction) =
-            (&mut self.clients[usize::from(index)], self.factory.create_transaction(&request));
+    pub fn start_submission(
+        &mut self,
+        index: u16,
+        send_at: ReferenceTime,
+        purpose: Purpose,
+        transaction: Transaction,
+    ) {
+        let client = &mut self.clients[usize::from(index)];
         let id = transaction.get_id();
         let lifetime =
             Duration::from_millis(id.get_expiry_ms().get_ms_since(send_at.to_timestamp()));
@@ -210,7 +217,7 @@ impl Clients {
             SubmissionRequest::new(&transaction.get_body().operation, Fanout::default(), lifetime);
         let request_id =
             client.submitter.start_submission(convert_to_monotonic(send_at), submission_request);
-        client.submissions.insert(request_id, Submission { request, transaction });
+        client.submissions.insert(request_id, Submission { send_at, purpose, transaction });
         self.pending
             .insert(id, PendingTransaction { client: index, request_id, committed_position: None });
         self.perform_actions(index, send_at);
@@ -221,7 +228,7 @@ impl Clients {
             match action {
                 Action::Send { request_id, validator, is_acknowledged } => {
                     let submission = &self.clients[usize::from(index)].submissions[&request_id];
-                    let age_ms = now.get_ms_since(submission.request.send_at);
+                    let age_ms = now.get_ms_since(submission.send_at);
                     if age_ms >= LOGGED_AGE_MS {
                         let time_s = now.get_ms_since(ORIGIN) / 1e3;
                         tracing::debug!(time_s, client = index, request_id, age_ms, %validator, "resending");
@@ -241,6 +248,10 @@ impl Clients {
                         PROBE_REQUEST_ID,
                         ClientRequest::QueryStatus,
                     );
+                }
+                // A later change of keys or an unfreeze can still let it commit.
+                Action::Refuse { request_id, refusal: Refusal::Unauthorized { .. } } => {
+                    self.finish_submission(index, request_id, now, Outcome::Unanswered);
                 }
                 Action::Refuse { request_id, .. } => {
                     self.finish_submission(index, request_id, now, Outcome::Refused);
@@ -373,23 +384,31 @@ impl Clients {
         outcome: Outcome,
     ) {
         let client = &mut self.clients[usize::from(index)];
-        let Some(Submission { request, transaction }) = client.submissions.remove(&request_id)
+        let Some(Submission { send_at, purpose, transaction }) =
+            client.submissions.remove(&request_id)
         else {
             return;
         };
-        let age_ms = finished_at.get_ms_since(request.send_at);
+        let age_ms = finished_at.get_ms_since(send_at);
         if age_ms >= 2.0 * LOGGED_AGE_MS {
             let time_s = finished_at.get_ms_since(ORIGIN) / 1e3;
-            tracing::debug!(time_s, client = index, request_id, age_ms, ?request.purpose, "a slow request has ended");
+            tracing::debug!(
+                time_s,
+                client = index,
+                request_id,
+                age_ms,
+                ?purpose,
+                "a slow request has ended"
+            );
         }
         client.submitter.cancel_submission(request_id);
         self.pending.remove(&transaction.get_id());
         self.records.push(TransactionRecord {
             key: transaction.get_id().into(),
-            purpose: request.purpose,
+            purpose,
             client: index,
-            scheduled_at: request.send_at,
-            sent_at: request.send_at,
+            scheduled_at: send_at,
+            sent_at: send_at,
             finished_at,
             outcome,
         });

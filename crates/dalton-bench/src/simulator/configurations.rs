@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use dalton_types::{
     Approval, BlockRecord, ChainContext, ConfigurationChange, ConfigurationUpdate, Digest,
     MAX_EXPIRY_MS, Nonce, Operation, TRANSACTION_VERSION, Timestamp, Transaction, TransactionBody,
+    ValidatorIndex, ValidatorSet,
 };
 
 use super::world::World;
@@ -33,32 +34,44 @@ impl Configurations {
         Ok(())
     }
 
-    /// Returns the operator's transaction for `change`, with every validator's approval.
+    pub fn get_validators(&self) -> &ValidatorSet {
+        &self.contexts[&self.current_hash].validators
+    }
+
+    /// Returns the update with `changes`, and every validator's approval.
+    pub fn approve_changes(
+        &mut self,
+        changes: Vec<ConfigurationChange>,
+        world: &World,
+    ) -> Result<Operation, String> {
+        let context = &self.contexts[&self.current_hash];
+        let update = ConfigurationUpdate { configuration_hash: self.current_hash, changes };
+        let next = context.apply_update(&update).map_err(|error| error.to_string())?;
+        let approve = |(validator, _): (ValidatorIndex, _)| Approval {
+            validator,
+            signature: context
+                .sign_message(world.validator_keys[validator.to_usize()].as_ref(), &&update),
+        };
+        let approvals = context.validators.iter_entries().map(approve).collect();
+        self.contexts.insert(next.configuration_hash, next);
+        Ok(Operation::UpdateConfiguration { update, approvals })
+    }
+
+    /// Returns the operator's transaction for `change`.
     pub fn sign_update(
         &mut self,
         change: ConfigurationChange,
         now_ms: Timestamp,
         world: &World,
     ) -> Result<Transaction, String> {
-        let context = &self.contexts[&self.current_hash];
-        let update =
-            ConfigurationUpdate { configuration_hash: self.current_hash, changes: vec![change] };
-        let next = context.apply_update(&update).map_err(|error| error.to_string())?;
-        let approvals = (context.validators.iter_indexes().zip(&world.validator_keys))
-            .map(|(validator, key)| Approval {
-                validator,
-                signature: context.sign_message(key.as_ref(), &&update),
-            })
-            .collect();
         let body = TransactionBody {
             version: TRANSACTION_VERSION,
-            chain_id: context.chain_id,
+            chain_id: world.context.chain_id,
             sender: world.operator_key.get_public_key(),
             nonce: Nonce::ZERO,
             expiry_ms: now_ms.add_ms(MAX_EXPIRY_MS / 4),
-            operation: Operation::UpdateConfiguration { update, approvals },
+            operation: self.approve_changes(vec![change], world)?,
         };
-        self.contexts.insert(next.configuration_hash, next);
         Ok(Transaction::sign(world.operator_key.as_ref(), body))
     }
 }

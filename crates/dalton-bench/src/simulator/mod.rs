@@ -10,7 +10,9 @@ mod clock;
 mod configurations;
 mod disk;
 mod machine;
+mod membership;
 mod network;
+mod operations;
 mod queue;
 mod shard;
 mod signature;
@@ -18,18 +20,19 @@ mod world;
 
 use std::sync::{Arc, Mutex};
 
-use dalton_types::{ConfigurationChange, ValidatorIndex};
+use dalton_types::{ConfigurationChange, Operation, ValidatorIndex};
 
 use self::clients::{ClientRequest, Clients, ReplyAddress};
 use self::configurations::Configurations;
 use self::machine::{Input, Machine};
 use self::network::TrafficCounts;
+use self::operations::OperationLoad;
 use self::shard::{Shard, divide_into_shards};
 use self::world::World;
 pub(crate) use self::world::create_genesis;
 use crate::checker::Checker;
 use crate::faults::{FaultEvent, FaultSchedule, SimulatedFault};
-use crate::history::{Observation, ReferenceTime};
+use crate::history::{Observation, Purpose, ReferenceTime};
 use crate::plan::Plan;
 use crate::report::{Report, Resources, find_mean};
 
@@ -62,6 +65,7 @@ struct Simulation<'a> {
     shards: Vec<Shard>,
     window_ms: f64,
     clients: Clients,
+    operations: Option<OperationLoad>,
     configurations: Configurations,
     faults: FaultSchedule,
     checker: Checker,
@@ -81,6 +85,7 @@ impl<'a> Simulation<'a> {
             shards,
             window_ms,
             clients: Clients::new(&world, accounts),
+            operations: plan.scenario.operations.map(|config| OperationLoad::new(config, &world)),
             configurations: Configurations::new(&world.context),
             faults: FaultSchedule::new(Arc::clone(&plan), ORIGIN),
             checker: Checker::new(Arc::clone(&plan), ORIGIN, world.genesis.time_ms),
@@ -90,7 +95,7 @@ impl<'a> Simulation<'a> {
         if let Some(at) = simulation.world.honest_links_start {
             simulation.checker.set_links_start(at);
         }
-        plan.get_all()
+        plan.get_genesis_validators()
             .iter_indexes()
             .for_each(|index| simulation.send_input(now, index, Input::Start));
         simulation
@@ -104,7 +109,9 @@ impl<'a> Simulation<'a> {
         }
         let deadline =
             self.now.add_ms(plan.scenario.load.expiry_ms as f64).add_seconds(CONVERGENCE_TIMEOUT_S);
-        if let Some(quorum) = self.world.faults.find_connected_quorum(&plan, plan.get_honest()) {
+        let plan = if self.operations.is_some() { self.checker.get_plan() } else { &plan };
+        if let Some(quorum) = self.faults.get_state().find_connected_quorum(plan, plan.get_honest())
+        {
             let fault_end_ms = self.now.to_timestamp();
             let has_converged = |simulation: &Self| {
                 let mut machines =
@@ -176,6 +183,7 @@ impl<'a> Simulation<'a> {
         }
         let changes = [self.faults.get_next_time(), self.world.honest_links_start];
         let end = changes.into_iter().flatten().fold(self.now.add_ms(self.window_ms), Ord::min);
+        self.submit_operations();
         let inputs = self.clients.send_transactions(self.now, end);
         inputs.into_iter().for_each(|(at, index, input)| self.send_input(at, index, input));
 
@@ -197,6 +205,17 @@ impl<'a> Simulation<'a> {
         }
         self.now = end;
         self.collect_outputs();
+    }
+
+    fn submit_operations(&mut self) {
+        let Self { now, world, configurations, .. } = self;
+        let Some(operations) = &mut self.operations else { return };
+        for (client, transaction) in operations.draw_transactions(*now, configurations, world) {
+            if matches!(transaction.get_body().operation, Operation::UpdateConfiguration { .. }) {
+                self.checker.add_configuration_update(*now);
+            }
+            self.clients.start_submission(client, *now, Purpose::Operation, transaction);
+        }
     }
 
     fn collect_outputs(&mut self) {
@@ -239,14 +258,26 @@ impl<'a> Simulation<'a> {
         self.clients.handle_replies(self.now, replies, &mut self.checker);
         for block in blocks {
             if self.world.chain.append_block(&block) {
+                let header = &block.record.header;
+                let previous = (header.next_configuration_hash != header.configuration_hash)
+                    .then(|| self.configurations.get_validators().clone());
                 if let Err(failure) = self.configurations.verify_block(&block.record) {
                     self.checker.add_failure(failure);
+                }
+                if let Some(previous) = previous {
+                    self.apply_membership(&previous, &self.configurations.get_validators().clone());
+                }
+                if let Some(operations) = &mut self.operations {
+                    operations.handle_block(&block, &mut self.checker);
                 }
                 self.checker.add_stored_block(&block.record.header, &block.body.entries);
                 self.clients.handle_block(self.now, &block, &mut self.checker);
                 let oldest_needed =
                     self.iter_machines().map(Machine::get_oldest_needed_height).min();
-                if !self.world.plan.scenario.faults.iter().any(|fault| fault.kind.replaces_disk()) {
+                let scenario = &self.world.plan.scenario;
+                if scenario.operations.is_none()
+                    && !scenario.faults.iter().any(|fault| fault.kind.replaces_disk())
+                {
                     self.world.chain.prune_below(oldest_needed.unwrap_or_default());
                 }
             }

@@ -10,6 +10,7 @@ use dalton_types::{
 };
 
 use super::chain::SharedChain;
+use super::operations::list_genesis_accounts;
 use super::signature::{SimulatedKey, SimulatedScheme};
 use crate::byzantine::{Coalition, find_chain_name};
 use crate::faults::FaultState;
@@ -17,7 +18,7 @@ use crate::history::ReferenceTime;
 use crate::plan::Plan;
 use crate::workload::{Accounts, derive_account_seed};
 
-const BOND_CENTS: u64 = 100_000_000;
+pub const BOND_CENTS: u64 = 100_000_000;
 const DEFAULT_MTU_BYTES: u16 = 1500;
 /// If the first leaders must be Byzantine, the honest validators reach each other this much later.
 /// A quorum that forms without those leaders would skip their views.
@@ -33,6 +34,8 @@ pub struct World {
     pub operator_key: Arc<dyn Signer>,
     pub coalition: Arc<Coalition>,
     pub faults: FaultState,
+    /// When the process of the last removed validator exits.
+    pub retirement_end: ReferenceTime,
     pub chain: SharedChain,
     /// While this is set, the links between honest validators are cut.
     pub honest_links_start: Option<ReferenceTime>,
@@ -52,17 +55,19 @@ pub fn get_start_time(plan: &Plan) -> ReferenceTime {
     super::ORIGIN.add_seconds(-plan.scenario.warm_up_s - super::START_UP_S)
 }
 
+/// Returns the key that a machine has at genesis, and on its peer links for the whole run.
+pub fn derive_validator_key(plan: &Plan, index: ValidatorIndex) -> PublicKey {
+    PublicKey(Digest::hash_value(&("validator", plan.scenario.seed, index.to_usize())).0)
+}
+
 pub fn create_genesis(plan: &Plan) -> (Genesis, Accounts<SimulatedKey>) {
     let accounts = Accounts::derive(plan, |seed| create_account_key(plan, seed));
-    let derive_key =
-        |index| PublicKey(Digest::hash_value(&("validator", plan.scenario.seed, index)).0);
-    let validators =
-        plan.validators.iter().enumerate().map(|(index, validator)| GenesisValidator {
-            name: format!("validator-{index}"),
-            public_key: derive_key(index),
-            stake: validator.stake,
-            bond_cents: BOND_CENTS,
-        });
+    let validators = plan.get_genesis_validators().iter_indexes().map(|index| GenesisValidator {
+        name: format!("validator-{}", index.0),
+        public_key: derive_validator_key(plan, index),
+        stake: plan.validators[index.to_usize()].stake,
+        bond_cents: BOND_CENTS,
+    });
     let mut genesis = Genesis {
         version: GENESIS_VERSION,
         chain_name: "simulation".to_owned(),
@@ -73,6 +78,9 @@ pub fn create_genesis(plan: &Plan) -> (Genesis, Accounts<SimulatedKey>) {
         account_table: None,
         checkpoint: Vec::new(),
     };
+    if plan.scenario.operations.is_some() {
+        genesis.accounts.extend(list_genesis_accounts(plan.scenario.seed));
+    }
     genesis.chain_name = find_chain_name(plan, genesis.clone());
     (genesis, accounts)
 }
@@ -81,13 +89,12 @@ impl World {
     pub fn new(plan: Arc<Plan>, started_at: ReferenceTime) -> (Self, Accounts<SimulatedKey>) {
         let (genesis, accounts) = create_genesis(&plan);
         let context = genesis.create_context().expect("a valid plan gives a valid genesis");
-        let create_key = |validator: &GenesisValidator| {
-            Arc::new(SimulatedKey(validator.public_key)) as Arc<dyn Signer>
-        };
+        let create_key =
+            |index| Arc::new(SimulatedKey(derive_validator_key(&plan, index))) as Arc<dyn Signer>;
         let create_uplink = |region| {
             Some((*plan.scenario.network.uplink_mbit_per_s.get(region)?, Mutex::default()))
         };
-        let validator_keys: Vec<_> = genesis.validators.iter().map(create_key).collect();
+        let validator_keys: Vec<_> = plan.get_all().iter_indexes().map(create_key).collect();
         let get_key =
             |index: ValidatorIndex| (index, Arc::clone(&validator_keys[index.to_usize()]));
         let coalition = Coalition {
@@ -105,6 +112,7 @@ impl World {
             coalition: Arc::new(coalition),
             genesis,
             faults: FaultState::default(),
+            retirement_end: started_at,
             chain: SharedChain::default(),
             honest_links_start: (plan.scenario.validators.byzantine_leader_count > 0)
                 .then(|| started_at.add_seconds(HONEST_START_DELAY_S)),

@@ -4,6 +4,8 @@
 //! once the Byzantine one is gone the others must commit again.
 
 mod driver;
+#[cfg(test)]
+mod later_senders;
 mod mutation;
 
 use std::sync::Arc;

@@ -14,7 +14,7 @@ use dalton_types::{Digest, LINK_STATUS_INTERVAL, MonotonicTime, ValidatorIndex};
 
 use super::crypto::PlaintextConfig;
 use super::{LinkEvent, LinkOperation, LinkRequest, Packet, PacketKind};
-use crate::simulator::world::World;
+use crate::simulator::world::{World, derive_validator_key};
 
 const FIRST_PORT: u16 = 7000;
 const MAX_SEGMENT_COUNT: usize = 10;
@@ -34,7 +34,7 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn new(index: ValidatorIndex, seed: [u8; 32], world: &World) -> Self {
-        let get_key = |index: ValidatorIndex| world.genesis.validators[index.to_usize()].public_key;
+        let get_key = |index| derive_validator_key(&world.plan, index);
         let config = TransportConfig {
             chain_id: world.context.chain_id,
             local_index: index,
