@@ -3,6 +3,8 @@
 //! Byzantine owners can put batches with one honest holder into every block. Each pipeline of a backlog
 //! would then wait one round trip for the leader's fetch, and another for the followers'.
 
+use std::time::Duration;
+
 use dalton_bft::ProposalId;
 use dalton_types::replica::ChainView;
 use dalton_types::{Application, BATCH_ID_BYTES, BatchId, ValidatorMask, get_encoded_size};
@@ -12,13 +14,18 @@ use crate::timing::VOTE_WAIT_MS;
 
 /// Per proposal and follower. Larger batches would delay the next proposals on the leader's uplink.
 const MAX_PUSHED_BYTES: usize = 16 << 10;
+/// A prefetch selects the votes of a whole pipeline, which is not worth repeating throughout a stall.
+const MAX_PREFETCH_DURATION: Duration = Duration::from_secs(1);
 
 impl<A: Application> Replica<A> {
     /// Fetches what the next proposals will need, while the view's start or a full pipeline delays them.
     pub(super) fn prefetch_backlog_batches(&mut self) {
         let Self { env, chain, batches, proposer, views, .. } = self;
         if proposer.is_leading() {
-            let tip = chain.find_leader_tip();
+            let committed_at = env.recovery.get_last_commit_time().unwrap_or_default();
+            let progressed_at = committed_at.max(env.recovery.get_last_disruption());
+            let tip = (chain.find_leader_tip())
+                .filter(|_| env.now.monotonic < progressed_at + MAX_PREFETCH_DURATION);
             if let Some(tip) = tip.filter(|tip| !chain.can_extend_block(tip) && !tip.ends_epoch) {
                 proposer.prefetch_after_block(env, batches, tip);
             }
