@@ -160,7 +160,7 @@ fn a_cutoff_with_one_distant_holder_commits_in_other_seeds() {
 fn failures_without_a_quorum_do_not_lengthen_the_views_of_later_byzantine_leaders() {
     let scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
     let reports = simulate_seeds(&scenario, 900_016..900_017);
-    assert_only_allowed_failures(&reports, &["recovery"]);
+    assert_only_allowed_failures(&reports, &[]);
     let recovery_ms = reports[0].recovery_max_ms.unwrap();
     assert!(recovery_ms <= 5000.0, "the recovery took {recovery_ms} ms");
 }
