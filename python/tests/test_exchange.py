@@ -86,35 +86,52 @@ def test_hardware_keys_work_again_after_an_outage_of_their_storage(hsm_key: Priv
         sign_and_verify_transfer(key)
 
 
-# Forwards to SoftHSM. Each C_SignInit after that of the key's opening reports itself and blocks.
-BLOCKING_MODULE_SOURCE = """
+# Forwards to SoftHSM, except the function with the index INDEX, which runs PROLOGUE first.
+MODULE_SOURCE = """
 #include <dlfcn.h>
 #include <unistd.h>
-typedef unsigned long (*Function)();
+typedef unsigned long Word;
+typedef Word (*Function)();
 static struct FunctionList { unsigned char version[2]; Function functions[68]; } list, *original;
 static int call_count;
-static unsigned long init_signature(unsigned long session, void *mechanism, unsigned long key) {
-    char byte;
-    if (call_count++ && write(2, "blocked\\n", 8)) read(0, &byte, 1);
-    return original->functions[42](session, mechanism, key);
+static Word intercept_call(Word first, Word second, Word third, Word fourth) {
+    PROLOGUE;
+    return original->functions[INDEX](first, second, third, fourth);
 }
-unsigned long C_GetFunctionList(struct FunctionList **result) {
+Word C_GetFunctionList(struct FunctionList **result) {
     void *module = dlopen("/usr/lib/softhsm/libsofthsm2.so", RTLD_NOW);
-    ((unsigned long (*)(void *))dlsym(module, "C_GetFunctionList"))(&original);
+    ((Word (*)(void *))dlsym(module, "C_GetFunctionList"))(&original);
     list = *original;
-    list.functions[42] = (Function)init_signature;
+    list.functions[INDEX] = (Function)intercept_call;
     *result = &list;
     return 0;
 }
 """
+LOGIN_INDEX, SIGN_INIT_INDEX = 18, 42
+
+
+def compile_module(directory: Path, function_index: int, prologue: str) -> str:
+    """Returns the URI of the key in that module."""
+    module = directory / "module.so"
+    compiler = ["cc", "-std=gnu17", "-shared", "-fPIC", "-xc", "-o", str(module), "-"]
+    macros = f"-DINDEX={function_index}", f"-DPROLOGUE={prologue}"
+    subprocess.run([*compiler, *macros], input=MODULE_SOURCE, text=True, check=True)
+    return f"{HSM_URI.rpartition('=')[0]}={module}"
+
+
+@pytest.mark.usefixtures("hsm_key")
+@pytest.mark.parametrize("error_code", [0x5, 0x102], ids=["general_error", "pin_not_initialized"])
+def test_hardware_key_opens_after_transient_errors(tmp_path: Path, error_code: int) -> None:
+    uri = compile_module(tmp_path, LOGIN_INDEX, f"if (call_count++ < 4) return {error_code}")
+    subprocess.run([DALTON, "key", "show", uri], check=True)
 
 
 @pytest.mark.usefixtures("hsm_key")
 def test_signal_ends_a_command_whose_hardware_key_blocks(cluster: Cluster, tmp_path: Path) -> None:
-    module = tmp_path / "module.so"
-    compiler = ["cc", "-std=gnu17", "-shared", "-fPIC", "-xc", "-o", str(module), "-"]
-    subprocess.run(compiler, input=BLOCKING_MODULE_SOURCE, text=True, check=True)
-    options = f"--key={HSM_URI.rpartition('=')[0]}={module}", f"--genesis={cluster.genesis_file}"
+    # Each signature after that of the key's opening reports itself and blocks.
+    prologue = 'char byte; if (call_count++ && write(2, "blocked\\n", 8)) read(0, &byte, 1)'
+    uri = compile_module(tmp_path, SIGN_INIT_INDEX, prologue)
+    options = f"--key={uri}", f"--genesis={cluster.genesis_file}"
     with subprocess.Popen(
         [DALTON, "transfer", "--to=bob.key", "--amount=1.00", "--timeout=120s", *options],
         cwd=cluster.directory,

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::sync::{Mutex, PoisonError, RwLock};
+use std::time::Duration;
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error, RvError};
@@ -28,6 +29,10 @@ const URI_PREFIX: &str = "pkcs11:";
 const URI_ATTRIBUTES: [&str; 4] = ["token", "object", "module-path", "pin-source"];
 /// The DER encoding of the object identifier 1.3.101.112.
 const ED25519_PARAMETERS: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+
+/// The delays before each further attempt to open a token that seems broken or absent. SoftHSM's
+/// token does while the login of another process rewrites its file.
+const OPEN_RETRY_DELAYS_MS: [u64; 6] = [10, 20, 40, 80, 160, 320];
 
 /// By serial number and label, the hash of the PIN of this process's last login to each token.
 static ACCEPTED_PINS: Mutex<BTreeMap<(String, String), Digest>> = Mutex::new(BTreeMap::new());
@@ -126,12 +131,7 @@ impl Location {
             operation(location)
         };
         let result = run_operation(self);
-        let is_token_broken = matches!(
-            result,
-            Err(Pkcs11Error::Module(Error::Pkcs11(RvError::GeneralError, _))
-                | Pkcs11Error::WrongCount { kind: "tokens", count: 0, .. })
-        );
-        if is_token_broken
+        if result.as_ref().is_err_and(is_token_broken)
             && let Ok(guard) = FINALIZATION_LOCK.try_write()
             && lock_mutex(&INITIALIZED_MODULES).remove(&self.module_path)
         {
@@ -190,6 +190,17 @@ impl Location {
         }
         Ok(result?)
     }
+}
+
+/// No such error counts as a failed login.
+fn is_token_broken(error: &Pkcs11Error) -> bool {
+    matches!(
+        error,
+        Pkcs11Error::Module(Error::Pkcs11(
+            RvError::GeneralError | RvError::UserPinNotInitialized,
+            _
+        )) | Pkcs11Error::WrongCount { kind: "tokens", count: 0, .. }
+    )
 }
 
 impl LabelledObjects {
@@ -265,10 +276,17 @@ impl Pkcs11Key {
     /// `uri` follows RFC 7512.
     pub fn open(uri: &str) -> Result<Self, Pkcs11Error> {
         let mut location = Location::from_uri(uri)?;
-        let (key_pair, objects) = location.run_with_reset(|location| {
-            let objects = location.open_session(false)?;
-            Ok((objects.find_key_pair()?, objects))
-        })?;
+        let mut delays_ms = OPEN_RETRY_DELAYS_MS.into_iter();
+        let (key_pair, objects) = loop {
+            let result = location.run_with_reset(|location| {
+                let objects = location.open_session(false)?;
+                Ok((objects.find_key_pair()?, objects))
+            });
+            match delays_ms.next().filter(|_| result.as_ref().is_err_and(is_token_broken)) {
+                Some(delay_ms) => std::thread::sleep(Duration::from_millis(delay_ms)),
+                None => break result?,
+            }
+        };
         Ok(Self::new(location, objects, key_pair))
     }
 
