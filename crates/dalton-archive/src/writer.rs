@@ -73,8 +73,10 @@ impl ArchiveWriter {
         let end = (window.number, window.table.last_header.height);
         let path = get_tail_path(end.0, end.1);
         if !store.read_object(&path).await.is_ok_and(|bytes| bytes == window.segment_bytes) {
-            store.write_object(&path, window.segment_bytes.clone().into()).await?;
+            let result = store.write_object(&path, window.segment_bytes.clone().into()).await;
+            result.inspect_err(|error| window.tail_failure = Some(error.to_string()))?;
         }
+        window.tail_failure = None;
         (window.tail_offset, window.unstored_since) = (window.segment_bytes.len(), None);
         // A later tail stays: since a restart, the only sources may have been behind it.
         delete_tails(&self.archive, |other_end| other_end < end).await
@@ -102,6 +104,14 @@ impl ArchiveWriter {
         (window.tail_upload, window.unstored_since) = (Some(tokio::spawn(upload)), None);
         self.open_window = Some(window);
         Ok(())
+    }
+
+    /// Fails if the last known upload of the open window's tail has failed.
+    pub fn check_tail_upload(&self) -> Result<(), &str> {
+        self.open_window
+            .as_ref()
+            .and_then(|window| window.tail_failure.as_deref())
+            .map_or(Ok(()), Err)
     }
 
     /// Returns the header of the parent of the block that [`Self::append_block`] needs next.
@@ -291,6 +301,7 @@ pub(crate) struct WindowBuilder {
     tail_offset: usize,
     /// Returns the index of the tail's segment, and the offset of its end.
     tail_upload: Option<JoinHandle<Result<(usize, usize)>>>,
+    tail_failure: Option<String>,
     /// When the first block was added whose upload has not started.
     unstored_since: Option<Instant>,
 }
@@ -325,6 +336,7 @@ impl WindowBuilder {
             uploads: VecDeque::new(),
             tail_offset: 0,
             tail_upload: None,
+            tail_failure: None,
             unstored_since: None,
         }
     }
@@ -423,10 +435,12 @@ impl WindowBuilder {
     async fn wait_for_tail_upload(&mut self) {
         let Some(upload) = self.tail_upload.take() else { return };
         let segment_count = self.table.segments.len() + self.uploads.len();
-        match join_task(upload).await {
-            Ok((index, offset)) if index == segment_count => self.tail_offset = offset,
-            Ok(_) => {}
-            Err(error) => tracing::warn!(%error, "cannot store the open window; retrying"),
+        let result = join_task(upload).await;
+        self.tail_failure = result.as_ref().err().map(ToString::to_string);
+        if let Ok((index, offset)) = result
+            && index == segment_count
+        {
+            self.tail_offset = offset;
         }
     }
 

@@ -228,6 +228,7 @@ async fn write_blocks(
 ) -> Result<(), ArchiveError> {
     let mut tail_delay = TAIL_DELAY;
     loop {
+        context.record_result("store the open window", writer.check_tail_upload());
         let Ok(block) = timeout(tail_delay, receiver.recv()).await else {
             if try_store_tail(writer).await? {
                 tail_delay = TAIL_CHECK_INTERVAL;

@@ -363,6 +363,23 @@ async fn a_running_archive_node_stores_its_unfinished_segment_while_the_chain_ad
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_node_reports_failed_tail_uploads_until_one_succeeds() {
+    let mut fixture = Fixture::start(&["a"], MAX_WINDOW_MS, false).await;
+    fixture.start_archive(0);
+    let height = fixture.cluster.commit_transfers(1).await[0].1.block.header.height;
+    fixture.wait_for_archive(0, |status| status.followed_height >= height).await;
+    // A dangling link fails every write. An upload can create the directory again before it.
+    let path = fixture.get_path("a/tails");
+    while std::os::unix::fs::symlink("absent/tails", &path).is_err() {
+        let _ = fs::remove_dir_all(&path);
+    }
+    let has_failure = |failures: &[String]| failures.iter().any(|it| it.contains("open window"));
+    fixture.wait_for_archive(0, |status| has_failure(&status.failures)).await;
+    fs::remove_file(path).unwrap();
+    fixture.wait_for_archive(0, |status| !has_failure(&status.failures)).await;
+}
+
 /// A kill leaves the store as it is at that moment.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the store lacks the followed block")]
