@@ -130,6 +130,8 @@ impl Node {
             extra_sync_latency: Duration::from_secs_f64(emulation.extra_fsync_latency_ms / 1000.0),
             ..credentials.create_storage_config(config)
         };
+        let releases = ReleaseStore::in_data_directory(&config.data_directory);
+        releases.record_switch(&membership.linked_context);
         let handler = create_storage_handler(&threads.stop_signal, &inbox);
         let (storage, mut recovered) = open_storage(&storage_config, handler)?;
         restrict_voting(config, identity, &storage, &mut recovered.voting_state)?;
@@ -203,7 +205,6 @@ impl Node {
         network.set_configuration_proofs(membership.configurations.get_chain().get_proofs());
 
         membership.start_fetcher(&mut threads, inbox.clone())?;
-        let releases = ReleaseStore::in_data_directory(&config.data_directory);
         start_release_monitor(&mut threads, releases, inbox.clone())?;
 
         let host = NodeHost {

@@ -72,6 +72,8 @@ pub async fn restore_validator(
     };
 
     Storage::create_for_rejoin(&storage_config)?;
+    crate::ReleaseStore::in_data_directory(&config.data_directory)
+        .record_switch(&credentials.membership.linked_context);
     let (sender, events) = mpsc::channel();
     let (mut storage, _) = Storage::open(&storage_config, move |event| drop(sender.send(event)))?;
     for proof in proofs {

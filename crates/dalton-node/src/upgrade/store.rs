@@ -14,7 +14,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use dalton_storage::RELEASE_DIRECTORY;
-use dalton_types::{Digest, Release};
+use dalton_types::{ChainContext, Digest, Release};
 use rustix::fs::{Access, Mode};
 
 use super::{Successor, UpgradeError, describe_io_error, get_running_release};
@@ -117,6 +117,17 @@ impl ReleaseStore {
         // Unlike the binary's path, this link survives a package upgrade.
         self.insert_binary(Path::new("/proc/self/exe"), |_| Ok(release), |_| PREVIOUS_LINK)
             .map(drop)
+    }
+
+    /// Makes the staged binary current if it is of the running release, and `context` is after the
+    /// switch to that. An earlier binary cannot learn of the switch from this release's files.
+    pub(crate) fn record_switch(&self, context: &ChainContext) {
+        let running = get_running_release();
+        if [context.parameters.release, self.find_release(STAGED_LINK)] == [Some(running); 2]
+            && let Err(error) = self.activate_release(running)
+        {
+            tracing::warn!(%error, "an earlier release will not start this one");
+        }
     }
 
     /// Returns whether the last switch was to the running release.

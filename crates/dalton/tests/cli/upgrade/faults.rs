@@ -105,6 +105,14 @@ fn a_restore_on_a_new_disk_executes_the_staged_release_after_its_switch() {
     let restore =
         "archive restore --config testnet/validator-3/config.toml --store testnet/archive-0/store";
     assert!(fixture.workspace.run_json(0, restore)["last_height"].as_u64() > Some(height.0));
+
+    // Without this link, the earlier binary needs to read the directory or to reach a peer.
+    delete_data_directory(&fixture, 3);
+    fixture.stage_binary(3, NEXT_BUILD);
+    let next_build = fixture.workspace.get_path(NEXT_BUILD);
+    let mut command = fixture.workspace.create_command(next_build.to_str().unwrap());
+    assert!(command.args(restore.split(' ')).output().unwrap().status.success());
+    assert!(fixture.workspace.get_path("testnet/validator-3/data/releases/current").exists());
 }
 
 /// Any other user may stage there, so each user checks its own half.
