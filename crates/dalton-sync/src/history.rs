@@ -3,7 +3,7 @@
 //! A block needs a valid commit proof, because this validator will pass that proof on. It must also
 //! be the parent of the stored block above it, so the keys of a retired validator set cannot forge it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,9 @@ const BACKGROUND_BYTES_PER_SECOND: u64 = 16 << 20;
 /// the next request starts that block again.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 const MAX_HALVING_COUNT: u32 = 6;
+/// A timeout does not stop the answer, which then shares the link with the next one and with new
+/// blocks. So a background request that still advances gets at least this many halvings.
+const BACKGROUND_HALVING_COUNT: u32 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// While other gaps are being filled, one that no peer could fill is requested again after this long.
@@ -36,11 +39,15 @@ pub struct HistoryFetcher {
     last_stored_height: Height,
     /// The halvings of [`MIN_BYTES_PER_SECOND`] since the last answer that needed none.
     halving_count: u32,
+    /// The sources whose last request timed out while a record was awaited, since the last stored block.
+    late_sources: BTreeSet<ValidatorIndex>,
 }
 
 struct Request {
     source: ValidatorIndex,
     started_at: MonotonicTime,
+    /// When the last valid record or batch arrived.
+    advanced_at: MonotonicTime,
     is_urgent: bool,
     /// Whether the first block of the answer may be below `last_height`.
     skips_gap: bool,
@@ -56,10 +63,22 @@ struct Request {
 
 impl Request {
     fn get_deadline(&self, halving_count: u32) -> MonotonicTime {
-        let transfer =
-            get_transfer_duration(self.size_bytes, MIN_BYTES_PER_SECOND >> halving_count);
-        self.started_at + REQUEST_TIMEOUT + transfer
+        let deadline = self.started_at + compute_timeout(self.size_bytes, halving_count);
+        if self.is_urgent {
+            return deadline;
+        }
+        let halving_count = halving_count.max(BACKGROUND_HALVING_COUNT);
+        let partial_block = self.partial_block.as_ref();
+        let next_bytes = partial_block
+            .map_or(0, |(record, batches)| record.batches[batches.len()].id.size_bytes);
+        let next_deadline = self.advanced_at + compute_timeout(next_bytes.into(), halving_count);
+        next_deadline
+            .clamp(deadline, self.started_at + compute_timeout(self.size_bytes, halving_count))
     }
+}
+
+fn compute_timeout(size_bytes: u64, halving_count: u32) -> Duration {
+    REQUEST_TIMEOUT + get_transfer_duration(size_bytes, MIN_BYTES_PER_SECOND >> halving_count)
 }
 
 impl HistoryFetcher {
@@ -81,6 +100,8 @@ impl HistoryFetcher {
         {
             if request.partial_block.is_some() {
                 self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
+            } else {
+                self.late_sources.insert(request.source);
             }
             self.finish_request(now);
         }
@@ -121,6 +142,7 @@ impl HistoryFetcher {
         self.request = Some(Request {
             source,
             started_at: now,
+            advanced_at: now,
             is_urgent: top_height > progress.committed_height,
             skips_gap,
             has_stored_block: false,
@@ -140,6 +162,15 @@ impl HistoryFetcher {
         host: &mut impl Host,
     ) {
         let height = record.header.height;
+        // A large record can take longer than any request, so its late answer replaces a silent one.
+        if let Some(request) = self.request.as_mut()
+            && (request.size_bytes, request.next_height) == (0, height)
+            && self.late_sources.remove(&sender)
+            && request.source != sender
+        {
+            self.sources.record_result(request.source, request.started_at, now, false);
+            (request.source, request.started_at) = (sender, now);
+        }
         let Some(request) = self.request.as_mut().filter(|request| {
             request.source == sender
                 && request.partial_block.is_none()
@@ -155,7 +186,7 @@ impl HistoryFetcher {
             return self.finish_request(now);
         }
         request.size_bytes += get_block_bytes(&record);
-        request.next_height = height;
+        (request.next_height, request.advanced_at) = (height, now);
         request.partial_block = Some((record, Vec::new()));
         self.store_complete_block(now, host);
     }
@@ -175,6 +206,7 @@ impl HistoryFetcher {
                 return self.finish_request(now);
             }
             batches.push(batch);
+            request.advanced_at = now;
             self.store_complete_block(now, host);
         }
     }
@@ -203,6 +235,7 @@ impl HistoryFetcher {
         host.store_block(Arc::new(block));
         request.next_height = height.subtract_blocks(1);
         request.has_stored_block = true;
+        self.late_sources.clear();
 
         // Damage rarely stops at a block's boundary, and reading the neighbours reveals it.
         let previous_height = std::mem::replace(&mut self.last_stored_height, height);
@@ -217,7 +250,7 @@ impl HistoryFetcher {
         let Some(request) = self.request.take() else { return };
         let is_success = request.has_stored_block;
         self.sources.record_result(request.source, request.started_at, now, is_success);
-        if is_success && now < request.get_deadline(0) {
+        if is_success && now < request.started_at + compute_timeout(request.size_bytes, 0) {
             self.halving_count = 0;
         }
         if is_success {

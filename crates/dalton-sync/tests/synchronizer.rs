@@ -1,6 +1,6 @@
 //! An empty validator, index 0, synchronizes in virtual time from three peers, of which 1 may lie.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -495,4 +495,52 @@ fn a_large_block_arrives_over_links_of_one_megabit() {
             synchronizer.handle_message(now, peer, message, &mut host);
         }
     }
+}
+
+/// All peers share one link of 1 Mbit/s, on which each record has `record_padding_bytes` more.
+/// Returns the number of requests until the large block is stored.
+fn count_requests_on_shared_link(record_padding_bytes: usize) -> usize {
+    let (height, mut host) = (LARGE_BLOCK.record.header.height, Cluster::new().nodes.remove(1).1);
+    let (mut synchronizer, mut now) = (Synchronizer::new(height, &host), MonotonicTime(1 << 40));
+    synchronizer.set_progress(Progress {
+        committed_height: height,
+        witnessed_height: height,
+        peer_heights: (1..4).map(|peer| (ValidatorIndex(peer), height)).collect(),
+        ..Progress::default()
+    });
+    let (deadline, mut request_count) = (now + Duration::from_secs(120), 0);
+    let mut queues = BTreeMap::<_, VecDeque<_>>::new();
+    while !host.blocks.contains_key(&height) {
+        assert!(now < deadline, "the block was not fetched");
+        now = now + STEP;
+        synchronizer.make_progress(now, &mut host);
+        for (peer, request) in std::mem::take(&mut host.outbox) {
+            let SyncMessage::Request(SyncRequest::History { .. }) = request else { continue };
+            request_count += 1;
+            let record = SyncMessage::HistoryRecord(LARGE_BLOCK.record.clone().into());
+            let queue = queues.entry(peer).or_default();
+            queue.push_back((get_encoded_size(&record) + record_padding_bytes, record));
+            let batches = LARGE_BLOCK.batches.iter().cloned().map(SyncMessage::HistoryBatch);
+            queue.extend(batches.map(|message| (get_encoded_size(&message), message)));
+        }
+        queues.retain(|_, queue| !queue.is_empty());
+        let share_bytes = STEP.as_micros() as usize / 8 / queues.len().max(1);
+        for (&peer, queue) in &mut queues {
+            queue[0].0 = queue[0].0.saturating_sub(share_bytes);
+            if let Some((_, message)) = queue.pop_front_if(|(size_bytes, _)| *size_bytes == 0) {
+                synchronizer.handle_message(now, peer, message, &mut host);
+            }
+        }
+    }
+    request_count
+}
+
+#[test]
+fn a_large_block_crosses_a_slow_shared_link_once() {
+    assert_eq!(count_requests_on_shared_link(0), 1);
+}
+
+#[test]
+fn a_record_that_takes_longer_than_its_request_is_accepted() {
+    assert!(count_requests_on_shared_link(500_000) <= 3);
 }
