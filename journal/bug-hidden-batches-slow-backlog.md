@@ -63,6 +63,10 @@ A backlog of 8 s is then almost three pipelines. Each waited one round trip for 
 
 In seeds 1 to 12 the median recovery fell from 1,870 to 1,194 ms and the longest from 2,278 to 1,800, together with the [changed deadlines](bug-hidden-outage-keeps-deadlines.md). Three of those seeds had missed the 2 s.
 The first version sent nothing once the uplink had had a queue, which its own burst of proposals caused. The file's seed then took 2,287 ms.
+The prefetch first ran for as long as the pipeline was full, which made `no-commits-1h.toml` cost four times the CPU. It now ends 1 s after the last commit or view change.
+
+`chaos-silent-sources.toml` with 50 ms blocks had a gap of 7.1 s in seed 3, which was listed under this bug. The trace shows another cause: the honest validators had no quorum for 4.8 s of it,
+and the new view then waited for an injected log sync of 1.5 s. That recovery was within its limit. Its expected-failure test was removed.
 
 **Cost.** In a backlog with hidden or late batches, the leader sends up to twice the bytes of its proposals. A follower can receive a batch twice.
 

@@ -10,10 +10,10 @@
 | For the same reason, an honest leader's timeout ran while the voters that it needed were cut off. It ended 250 ms after their return | The return also restarts the commit timeout. Liars can return at will, so only returns within 350 ms of the first count until the next commit |
 | The deadlines allowed one fetch, with the follower's own round trip. Honest leaders that fetched thousands of hidden batches were replaced as they proposed | A cutoff's block allows the leader's round trip. A follower restarts the deadlines while its own fetch delivers, and a proposal that arrives after its view has ended suspends them |
 | After a reconnection, an unreachable leader had a doubled silence timeout, and the commit of an old block ended the stall | Neither protects an unreachable leader. The third case took 1,979 ms with the second change, and 2,081 with only the first |
-| A cutoff that an uncommitted block had created was tracked only from 600 ms after its close, and only while the view's last proposal was executed | It is tracked from its close, in the last executed proposal or the highest certified block. `chaos-seed-9000377.toml` went from 2,198 to 1,909 ms |
+| A cutoff that an uncommitted block had created was tracked only from 600 ms after its close, and only while the view's last proposal was executed | It is tracked from its close, in the last executed proposal or the highest certified block. `restart-with-uncommitted-cutoff.toml`, which has no liar, went from 2,033 to 1,702 ms |
 
 **Failed attempt.** A return first restarted the deadlines of a recovery too. A silent leader then kept its view for 0.35 s longer, and three of 24 seeds of the first scenario were slower by up to 660 ms.
 
 **Cost.** A liar that leads and also delivers hidden batches slowly, or whose predecessor proposed late, keeps its view for the commit timeout. Liars that return can restart that timeout once per stall.
 
-**Tests.** `a_voter_that_returns_in_a_stall_starts_the_deadlines_of_a_recovery` and the four tests beside it fail without their fixes.
+**Tests.** `a_voter_that_returns_in_a_stall_starts_the_deadlines_of_a_recovery`, the four tests beside it and `restart-with-uncommitted-cutoff.toml` fail without their fixes.
