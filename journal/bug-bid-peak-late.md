@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, in two cases on one host, and [on 64 machines](throughput-on-machines.md). Both cases were traced in the simulator, by changing one mechanism at a time.
 
-**Partly fixed.** The changes below end most of the loss on one host, but not [that on 64 machines](#what-is-open).
+**Fixed on one host,** by two sets of changes. [The second](#the-second-set-of-changes) replaces the references of the first, and has not run [on 64 machines](#what-is-open).
 
 ## The first peak on new connections
 
@@ -65,13 +65,62 @@ With those fixes, bids were still late beside transfers. An owner sends up to ei
 - **Test.** `a_peak_of_bids_counts_beside_transfers_behind_short_interface_queues`.
 - **Cost.** On a link with 3% of random loss, a burst of transfers arrives up to 9 ms later.
 
+## The second set of changes
+
+After the first, both cases still failed sometimes, and an independent model tester found a regression: a short loss that had ended made later bids late, which it did not in 0.5.0.
+A trace of each batch's flush and of its arrival at each peer showed these causes:
+
+| Cause | Fix |
+| --- | --- |
+| A peer that lacked a source discarded the reference, and requested its chunk. That cost the new bids in the batch a round trip, up to 300 ms before the close | A batch is compressed as a whole, and waits for its sources. References end while a source's repair still fits before the close, and the repetitions are paced to end by then |
+| Until the bid slots opened, a peak travelled in regular chunks with the default window. They queued, then starved behind the urgent ones, so nearly no repetition could be a reference | They share the peak's window |
+| Those chunks were not paced either. Their bursts always lost their end, and so one link slowed down before the bid slots opened. One lossy link did not start the pacer | An owner with 32 KiB of uncommitted bids has all chunks paced |
+| Bids were flushed 10 ms after 10 KiB had accumulated, so about every 14 ms. The pacer sent each batch in 9 ms, at 1.5 times the rate of the bids | A peak is flushed every 10 ms |
+| The links took turns of 12 KB, so an overflow at the end of a batch hit every peer, and only the owner could repair it | A link sends its whole backlog before the next one starts. The nearest are last |
+| The node treated `ENOBUFS` from its own interface as loss | It sends those packets again for 100 ms, so a short queue acts like a long one. The simulator's queue stays silent, like a switch's |
+
+| `short-queue.toml`, seeds 9 to 14 | Late accepted bids | Unconfirmed validators per seed | Dropped packets |
+| --- | --- | --- | --- |
+| Before | 28 | 3 to 5 | 6.5% |
+| A flush every 10 ms | 0 | 2 to 4 | 6.3% |
+| That, and whole backlogs | 0 | 2 to 5 | 6.8% |
+| That flush, and paced regular chunks | 0 | 1 | 1.9% |
+| The same, with 20 ms for a backlog instead of 9. Not kept | 0 | 1 to 2 | 2.1% |
+| All three | 0 | 0 to 1 | 2.2% |
+| **All three, and compressed batches** | **0** | **0 to 1** | **1.3%** |
+
+| Case | Before | After |
+| --- | --- | --- |
+| `short-queue.toml` | 2 of 16 seeds lose bids | None of 48 |
+| `first-peak.toml`, `loss-before-bid-slots.toml` | All four validators are unconfirmed | None |
+| Simulated, 64 validators behind 130 KB, 30,000 bids, one seed | 11 late | None |
+| Processes: the first peak of 24,000 bids | 1 of 2 peaks lost 100 | None of 6, all `complete` |
+| Processes: queues of 32 to 128 KiB, 67,500 bids in twelve auctions | Up to 7% late, some closes `partial` | None, all `complete` |
+| Processes: the loss that had ended | 50 to 200 late in 8 of 8 auctions | None in 4 |
+
+- **Not enough by itself.** Waiting for the sources left two or three validators unconfirmed in `loss-before-bid-slots.toml`. The oldest bids are repeated last, when no repair fits any more.
+- **Rejected: batches of their own for repetitions.** An owner has one bid slot per 10 ms, and a peak's new bids use each. The repeated bids themselves would still be late.
+- **Tests.** The three files above, `dissemination/tests/bids.rs` and `retry_queue.rs`.
+- **Cost.** During a peak, transfers arrive up to 9 ms later, and a slower link loses more of them for a round trip. A heavy owner flushes up to 40% more batches. With round trips of over 355 ms to a quorum, bids are repeated whole.
+  Behind a full short queue, a vote now waits for up to 100 ms instead of being lost. A Byzantine peer can get each referenced chunk twice.
+
+## The protocol thread
+
+On 64 machines, about twice as many validators had stalls of this thread after the first changes. These are its `perf` samples in the busiest 600 ms, in ms for all of 16 processes, with 10,000 tx/s and 7,500 bids on a busy host:
+
+| Build, two runs each | Total | Verifying batch ids | Signing | BLAKE3 | Bids' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 1,989; 2,025 | 475; 445 | 208; 292 | 95; 105 | 562; 590 |
+| References per chunk | 1,938; 2,520 | 425; 440 | 202; 313 | 149; 217 | 579; 714 |
+| Compressed batches | 2,149; 2,053 | 486; 514 | 215; 182 | 124; 89 | 591; 611 |
+
+The only work that the profile shows as added is a hash of each compressed chunk at both ends, 3 to 5% of the thread. It is gone. That does not explain twice the stalls, so their cause is not established.
+The largest part is older: each batch in a bid slot has its owner's signature verified by itself.
+
 ## What is open
 
-- **On 64 machines** the interfaces dropped two to five times fewer packets, but no fewer bids were late. With eight cores and the full peak, 24 accepted bids were late before and 27 after, in one run each.
-  About twice as many validators had stalls of their protocol threads before the cutoff. That is not traced, and these changes may cause it.
-- **The first peak on new connections** still lost 10 and 800 of 24,000 bids in 2 of 7 peaks on a saturated host, after the entry validator's restart. Before, 8 of 12 peaks lost up to 10,400 on idle cores.
-  Every such loss was of bids accepted 556 to 577 ms before the cutoff, in the first batches with repetitions. So references without a source are the suspect. The final build has not run on idle cores.
-- **The short queue** lost 7% in one of the final build's three runs on that host, while five simulations shared its cores. The other two lost none.
-- **In the simulator,** 11 of 30,000 bids were late with 64 validators behind short queues, as above. In `short-queue.toml`, whose busiest validator fills its interface with new bids alone, 1 of 12 seeds loses 2 bids:
-  `known_issue_bids_that_fill_an_interface_with_a_short_queue_are_late_in_some_seeds`. Admission does not refuse them, because loss without delay shows it no rate.
-- **Not tried.** Linux reports a drop in its own queue to the sender, which could hold the packet back instead. Repetitions could have batches of their own, so that no new bid waits for a reference.
+- **On 64 machines** the first changes halved the interfaces' drops, but no fewer bids were late. With four cores those machines had no idle CPU time, and their hosts stopped them for longer than the safe lead has to spare. The second changes have not run there.
+- **Bids that exceed an interface** whose drops the kernel does not report are not refused, because loss without delay shows admission no rate. In the simulated peak of 64 validators the busiest owner needed 1.1 of its 0.8 Gbit/s.
+  Its bids counted through their other recipients, and the closes were `partial`.
+- **Bids that exceed the links** are refused only a round trip after they start, so some accepted ones are late. With seven validators at 40 Mbit/s, twelve seeds lost 38 in 0.5.0, 93 with references per chunk, and 39 now.
+  An owner that has never filled a link cannot tell it from a faster one, on which a refusal would be wrong.

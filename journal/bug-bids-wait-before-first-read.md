@@ -35,3 +35,11 @@ A run with forged input and one with a valid bid in its place look the same to i
 
 **Tests.** `a_bid_that_is_unread_at_its_cutoff_flags_it` and `a_restart_flags_the_next_cutoffs` in `dalton-node`, `a_bid_counts_as_waiting_at_every_step_from_the_accept_queue_to_the_host` in `dalton-http`,
 and `crates/dalton-admission/tests/listeners.rs`.
+
+## Why those bids are still late
+
+`perf` shows 130 to 190 µs of CPU time per request, over all threads, and a flat profile. The HTTP thread has 55 to 75 µs of that, a quarter of it in the kernel. A bid that arrives at the safe lead has about 135 ms to spare, so one core carries about 1,000 such requests.
+With four cores the one HTTP thread is the limit: 2,000 requests lost 0 and 207 bids, and 3,500 lost 1,165 and 2,400. From as many addresses they lost 1,303 and 1,480, so the turns of an address are not the cause.
+
+A refusal cannot help, because it needs the same read. Further HTTP threads would raise the limit, and were not tried.
+`known_issue_bids_on_thousands_of_http_connections_are_read_too_late` keeps the case.

@@ -238,6 +238,57 @@ async fn a_bid_that_is_unread_at_its_cutoff_flags_it() {
     assert_eq!(flags, Some(ValidatorIndex(0).into()));
 }
 
+/// Sends one bid on each of 3,000 HTTP connections from 170 ms before a cutoff, until its safe lead.
+/// Returns the number of late ones.
+async fn count_late_http_bids(cluster: &Cluster) -> usize {
+    let mut sockets = Vec::new();
+    for _ in 0..3000 {
+        sockets.push(TcpStream::connect(cluster.get_http_address(0)).await.unwrap());
+    }
+    let open_ms = get_unix_time_ms();
+    let (cutoff_ms, expiry_ms) = (open_ms.add_ms(6000), open_ms.add_ms(100_000));
+    let operation = Operation::AnnounceAuction { open_ms, cutoff_ms };
+    let announcement = cluster.chain.sign_operation(0, expiry_ms, operation);
+    let auction_id = AuctionId::from(announcement.get_id());
+    commit_transaction(&cluster.create_client(), announcement).await;
+    let create_request = |bid_id| {
+        let bid = Operation::Bid { auction_id, bid_id, version: 1, payload: vec![] };
+        let transaction = encode_hex(&cluster.chain.sign_operation(2, expiry_ms, bid));
+        let body = serde_json::json!({ "transaction": transaction, "wait_ms": 60_000 }).to_string();
+        let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+        format!("POST /v1/transactions HTTP/1.1\r\n{headers}\r\n\r\n{body}")
+    };
+    let requests: Vec<_> = (0..sockets.len() as u32).map(create_request).collect();
+    let delay_ms = cutoff_ms.subtract_ms(170).get_ms_since(get_unix_time_ms());
+    tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+    let mut timely_sockets = Vec::new();
+    for (mut socket, request) in sockets.into_iter().zip(requests) {
+        socket.write_all(request.as_bytes()).await.unwrap();
+        if get_unix_time_ms().add_ms(90) > cutoff_ms {
+            break;
+        }
+        timely_sockets.push(socket);
+    }
+    let mut late_count = 0;
+    for mut socket in timely_sockets {
+        let mut response = String::new();
+        let is_read = socket.read_to_string(&mut response).await.is_ok();
+        late_count += usize::from(is_read && response.contains("bid_late"));
+    }
+    late_count
+}
+
+/// On a busy machine the client can miss the period of an attempt.
+#[tokio::test]
+#[should_panic(expected = "timely bids are late")]
+async fn known_issue_bids_on_thousands_of_http_connections_are_read_too_late() {
+    let cluster = Cluster::start_with_http(1, |_| {}).await;
+    for _ in 0..20 {
+        let late_count = count_late_http_bids(&cluster).await;
+        assert!(late_count == 0, "{late_count} timely bids are late");
+    }
+}
+
 #[tokio::test]
 async fn a_restart_flags_the_next_cutoffs() {
     let mut cluster = Cluster::start(1).await;
