@@ -96,6 +96,7 @@ A trace of each batch's flush and of its arrival at each peer showed these cause
 | Simulated, 64 validators behind 130 KB, 30,000 bids, one seed | 11 late | None |
 | Processes: the first peak of 24,000 bids | 1 of 2 peaks lost 100 | None of 6, all `complete` |
 | Processes: queues of 32 to 128 KiB, 67,500 bids in twelve auctions | Up to 7% late, some closes `partial` | None, all `complete` |
+| The same with 16 validators at 300 Mbit/s, 9,000 bids | None late | None late |
 | Processes: the loss that had ended | 50 to 200 late in 8 of 8 auctions | None in 4 |
 
 - **Not enough by itself.** Waiting for the sources left two or three validators unconfirmed in `loss-before-bid-slots.toml`. The oldest bids are repeated last, when no repair fits any more.
@@ -121,6 +122,8 @@ The largest part is older: each batch in a bid slot has its owner's signature ve
 
 - **On 64 machines** the first changes halved the interfaces' drops, but no fewer bids were late. With four cores those machines had no idle CPU time, and their hosts stopped them for longer than the safe lead has to spare. The second changes have not run there.
 - **Bids that exceed an interface** whose drops the kernel does not report are not refused, because loss without delay shows admission no rate. In the simulated peak of 64 validators the busiest owner needed 1.1 of its 0.8 Gbit/s.
-  Its bids counted through their other recipients, and the closes were `partial`.
+  Its bids counted through their other recipients, and the closes were `partial`. In `exceeded-short-queue.toml`, six seeds lose 774 bids, against 1,726 before:
+  `known_issue_accepted_bids_that_exceed_an_interface_with_a_short_queue_are_late`.
+  A failed attempt limited bids to the delivered rate while receipts showed heavy loss. Those seeds still lost 611, because the receipts come too late. It also refused 42 bids in a seed of `loss-before-bid-slots.toml`, whose links carry them.
 - **Bids that exceed the links** are refused only a round trip after they start, so some accepted ones are late. With seven validators at 40 Mbit/s, twelve seeds lost 38 in 0.5.0, 93 with references per chunk, and 39 now.
   An owner that has never filled a link cannot tell it from a faster one, on which a refusal would be wrong.

@@ -315,6 +315,13 @@ fn a_peak_of_bids_counts_after_the_loss_of_referenced_chunks() {
 }
 
 #[test]
+#[should_panic(expected = "fails missed_accepted_bid_count")]
+fn known_issue_accepted_bids_that_exceed_an_interface_with_a_short_queue_are_late() {
+    let allowed_checks = ["missed_accepted_bid_count", "timely_inclusion"];
+    assert_no_seed_fails("tests/peaks/exceeded-short-queue.toml", &allowed_checks);
+}
+
+#[test]
 fn the_first_peak_of_bids_on_distant_links_confirms_every_validator() {
     let scenario = read_scenario(Path::new("tests/peaks/first-peak.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 1..2), &[]);
