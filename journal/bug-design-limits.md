@@ -32,5 +32,5 @@
 | A key rotation cancels a scheduled release | True, and as promised: the new key has not staged. `validator list` shows it |
 | A PKCS #11 URI with `type=` is refused | True, with a message that lists the attributes |
 | An error repeats a URI's PIN | By reading: no error of the module holds the URI, and `pin-value` is refused |
-| A forked process hangs on a hardware key | Not run. The child inherits any lock that a thread holds, also inside the module |
+| A forked process hangs on a hardware key | True, and [fixed](bug-forked-process-hangs-on-hardware-key.md) |
 | One member takes an archive's lookup slots; a group counts 16 signatures as one | By reading, both are fixed: an address gets 12 of 16, and a group counts signatures |

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use dalton_client::approvals::OperationFile;
-use dalton_client::pkcs11::Pkcs11Key;
 use dalton_client::protocol::decode_submission;
 use dalton_types::{
     AccountSigner, Digest, Domain, PrivateKey, PublicKey, SignatureScheme, Signer, Timestamp,
@@ -14,6 +13,7 @@ use pyo3::prelude::*;
 
 use crate::encoding::{format_json, parse_json};
 use crate::errors::{to_format_error, to_verification_error};
+use crate::fork_guard::GuardedKey;
 
 #[pyclass(frozen)]
 pub struct SigningKey(pub AccountSigner);
@@ -35,7 +35,7 @@ impl SigningKey {
 
     #[staticmethod]
     fn open_pkcs11(python: Python<'_>, uri: &str) -> PyResult<Self> {
-        let key = python.detach(|| Pkcs11Key::open(uri));
+        let key = python.detach(|| GuardedKey::open(uri));
         let key = Arc::new(key.map_err(|error| PyOSError::new_err(error.to_string()))?);
         Ok(Self(AccountSigner { account: key.get_public_key(), key }))
     }

@@ -6,6 +6,7 @@ mod client;
 mod encoding;
 mod errors;
 mod files;
+mod fork_guard;
 mod keys;
 mod lookups;
 mod runtime;
