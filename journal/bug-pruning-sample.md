@@ -13,7 +13,7 @@ A validator now prunes up to the first block that it has not looked up, and cont
 **Cost.** Pruning keeps up only while a lookup takes under about 2.4 s with four validators, or 9 s with 64, by arithmetic at the default interval.
 
 **What remains.** Damage after the last read, which no protocol excludes. A faulty validator can skip its partition, and the last read of those blocks is then the archive's own, up to 60 s earlier.
-Giving each block to more than `f` stake would shorten only that window, for 22 reads per block with 64 validators, and was not built.
+Giving each block to more than `f` stake would shorten only that window, for 22 reads per block with 64 validators, and was not built: `known_issue_an_honest_validator_looks_up_each_block`.
 
 **Another copy.** A header does not show which copy of a repeated transaction has the position, so an archive's source can choose one with other signatures. The validator compared signatures,
 failed that block, and asked for it first from then on. It now compares ids.

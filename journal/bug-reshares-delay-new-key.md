@@ -11,4 +11,4 @@ The other reshares wait for at most 60 s, because a reshare whose shares are los
 
 **Test.** `a_key_for_new_auctions_waits_for_at_most_two_rounds_after_an_update`, for one to eight keys. It replaces an expected failure that counted the shares in the ledger's order of rounds.
 
-**Cost.** An older key's reshare starts one round later, and so does the removal of its holders. One or two rounds of over 100 shares remain: 18 to 36 s by the tester's figure, which was not measured again.
+**Cost.** An older key's reshare starts one round later, and so does the removal of its holders. One or two rounds of over 100 shares remain: 18 to 36 s by the tester's figure, which was not measured again (`known_issue_an_auction_is_created_at_once_after_an_update_with_over_100_shares`).

@@ -132,3 +132,32 @@ def test_known_issue_only_running_archive_can_omit_an_event(tmp_path: Path) -> N
             event_count = len(next(reader.stream_blocks(height)).events)
     if event_count < expected_count:
         pytest.fail(f"the stream has {event_count} of the block's {expected_count} events")
+
+
+@expect_failure(reason="a slow honest store also gives pages of one entry")
+def test_known_issue_lying_archive_causes_a_request_for_each_line(tmp_path: Path) -> None:
+    page_count, line_count = 0, 50
+
+    def send_one_entry(request: Request) -> Iterable[bytes]:
+        nonlocal page_count
+        if request.kind != "statement":
+            return request.forward()
+        page_count += 1
+        return replace(request, content=request.content[:-4] + (1).to_bytes(4, "little")).forward()
+
+    with start_cluster(tmp_path, "--archives", 2) as cluster:
+        *honest, lying = cluster.endpoints
+        with connect_reader(cluster, cluster.alice, send_one_entry, [lying], honest) as reader:
+            for _ in range(line_count):
+                transfer = reader.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
+            wait_for_archives(cluster, transfer.height)
+
+            def read_statement() -> bool:
+                nonlocal page_count
+                page_count = 0
+                assert len(reader.get_statement(cluster.alice.account, 0).lines) == line_count
+                return page_count > 0
+
+            wait_until(read_statement)
+    if page_count >= line_count:
+        pytest.fail(f"{line_count} lines take {page_count} pages")

@@ -431,17 +431,20 @@ def test_repeated_proposal_for_an_unknown_auction_hides_no_block(
     wait_until(partial(fetch_json, list_validators(cluster)[0], path, token))
 
 
-@pytest.mark.parametrize("is_last", [False, True])
-def test_lying_archive_does_not_throttle_a_statement(tmp_path: Path, is_last: bool) -> None:
+@pytest.mark.parametrize(("span_ms", "is_last"), [(0, False), (0, True), (900_000, False)])
+def test_lying_archive_does_not_throttle_a_statement(
+    tmp_path: Path, span_ms: int, is_last: bool
+) -> None:
     page_count, max_page_count = 0, 200
 
     def send_short_page(request: Request) -> Iterable[bytes]:
-        """The page is empty, and ends one position after its start."""
+        """The page is empty, and ends `span_ms` and one position after its start."""
         nonlocal page_count
         if request.kind != "statement" or page_count == max_page_count:
             return request.forward()
         page_count += 1
-        time_ms, skipped_count = request.content[33:41], request.content[41:45]
+        time_ms = encode_u64(int.from_bytes(request.content[33:41], "little") + span_ms)
+        skipped_count = request.content[41:45]
         cursor = time_ms + (int.from_bytes(skipped_count, "little") + 1).to_bytes(4, "little")
         return request.create_reply(ACCOUNT_PAGE + bytes(4) + cursor + bytes([is_last]))
 

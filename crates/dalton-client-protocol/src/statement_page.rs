@@ -13,7 +13,7 @@ use dalton_types::{
 use crate::CommittedTransaction;
 
 pub const MAX_STATEMENT_ENTRIES_PER_PAGE: u32 = 8192;
-/// An archive's page has an entry, is its last, or covers at least this much block time.
+/// An archive's page has an entry, is its last, or covers at least this much time after genesis.
 pub const MIN_EMPTY_PAGE_SPAN_MS: u64 = 900_000;
 /// A page ends with the entry that reaches about this size.
 const PAGE_BYTES: usize = 4 << 20;

@@ -76,9 +76,10 @@ impl Validators {
     ) -> Attempt<(StatementPage, bool)> {
         let max_entry_count = MAX_STATEMENT_ENTRIES_PER_PAGE;
         let query = Query::AccountStatement { account, start, end_ms, max_entry_count };
+        let first_ms = start.time_ms.max(self.genesis_context.genesis_header.time_ms);
         let extract_page = |reply| {
             let Reply::AccountStatement(page) = reply else { return Err(UNEXPECTED_REPLY) };
-            let span_ms = page.next.time_ms.get_ms_since(start.time_ms);
+            let span_ms = page.next.time_ms.get_ms_since(first_ms);
             let is_advancing = !page.entries.is_empty() || span_ms >= MIN_EMPTY_PAGE_SPAN_MS;
             require_condition(page.is_last || is_advancing, "the page is empty and too short")?;
             Ok(Some(page))

@@ -241,6 +241,18 @@ fn holders_of_a_needed_key_are_removed_only_after_its_reshare() {
     assert_eq!(fixture.commit_update(&removals), Applied);
 }
 
+/// A round of this many shares takes about 20 s.
+#[test]
+#[should_panic(expected = "a new auction waits for a round")]
+fn known_issue_an_auction_is_created_at_once_after_an_update_with_over_100_shares() {
+    let mut fixture = Fixture::with_stakes(&[1; 103]);
+    fixture.commit_step(0, Start);
+    fixture.confirm_pending_rounds();
+    let update = fixture.create_update(&[create_restake(0, 1)], &Vec::from_iter(0..103));
+    assert_eq!(fixture.commit_operation(0, update).result, Applied);
+    assert_eq!(fixture.commit_day_long_auction(), Applied, "a new auction waits for a round");
+}
+
 #[test]
 fn upgrade_reallocates_shares_that_the_current_rules_allocate_differently() {
     let uneven_stakes = [251, 251, 151, 100, 1];

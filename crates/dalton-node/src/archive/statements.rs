@@ -59,9 +59,10 @@ impl Statements {
         let end_ms = archive.limit_to_proven_end(end_ms).await?;
         let first_window =
             archive.get_window_number(start.time_ms).max(archive.list_all_windows().start);
+        let first_ms = start.time_ms.max(self.genesis_context.genesis_header.time_ms);
         let mut page_end_ms = archive
             .get_window_start(first_window.saturating_add(PAGE_WINDOW_COUNT))
-            .max(start.time_ms.add_ms(MIN_EMPTY_PAGE_SPAN_MS))
+            .max(first_ms.add_ms(MIN_EMPTY_PAGE_SPAN_MS))
             .min(end_ms);
         let mut blocks =
             count_block_memory(archive.stream_account_blocks(account, start.time_ms..page_end_ms)?);

@@ -270,6 +270,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "only the faulty validator looks up")]
+    fn known_issue_an_honest_validator_looks_up_each_block() {
+        let spans = [1..100, 101..200];
+        let list_heights = |index| select_partition_prefix(&spans, Partition { index, count: 4 }).0;
+        let heights = BTreeSet::from_iter((1..4).flat_map(list_heights));
+        for height in spans.iter().cloned().flatten().map(Height) {
+            assert!(heights.contains(&height), "only the faulty validator looks up block {height}");
+        }
+    }
+
+    #[test]
     fn a_reply_can_have_another_copy_of_the_transaction() {
         let chain = TestChain::new(&[1; 4], 2);
         let [transfer, other] =
