@@ -111,12 +111,24 @@ fn known_issue_false_missing_statements_delay_a_recovery_of_64_validators() {
 /// Panics at the first of 48 seeds that fails `allowed_checks[0]`. At a failure rate of 10%, all of
 /// them pass with a probability under 1%.
 fn assert_no_seed_fails(path: &str, allowed_checks: &[&str]) {
-    let (scenario, check) = (read_scenario(Path::new(path)), allowed_checks[0]);
+    assert_no_scenario_seed_fails(&read_scenario(Path::new(path)), allowed_checks);
+}
+
+fn assert_no_scenario_seed_fails(scenario: &Scenario, allowed_checks: &[&str]) {
+    let check = allowed_checks[0];
     for seed in 1..=48 {
-        let reports = simulate_seeds(&scenario, seed..seed + 1);
+        let reports = simulate_seeds(scenario, seed..seed + 1);
         assert_only_allowed_failures(&reports, allowed_checks);
         assert!(!list_failed_checks(&reports[0]).contains(check), "seed {seed} fails {check}");
     }
+}
+
+#[test]
+#[should_panic(expected = "fails view_change_count")]
+fn known_issue_liars_change_views_of_short_blocks_in_some_seeds() {
+    let text = include_str!("scenarios/single-holder-batches.toml");
+    let scenario = Scenario::parse_with_short_blocks(text).unwrap();
+    assert_no_scenario_seed_fails(&scenario, &["view_change_count", "max_commit_gap_ms"]);
 }
 
 #[test]

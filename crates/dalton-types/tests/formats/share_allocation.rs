@@ -48,6 +48,14 @@ fn stakes_that_need_more_than_the_maximum_of_shares_are_refused() {
     assert_eq!(suggest_stakes(&stakes, 16), Some([&[1; 100][..], &[2; 13], &[1; 2]].concat()));
 }
 
+/// A chain that had such stakes before release 0.5.0 keeps them.
+#[test]
+#[should_panic(expected = "sealing tolerates less than f")]
+fn known_issue_some_stakes_need_more_than_the_maximum_of_shares() {
+    let tolerated_stake = allocate_shares(&[&[1; 100][..], &[2; 15]].concat()).tolerated_stake;
+    assert_eq!(tolerated_stake, Stake(43), "sealing tolerates less than f");
+}
+
 fn suggest_stakes(stakes: &[u64], max_change_count: usize) -> Option<Vec<u64>> {
     let validators = &TestChain::new(stakes, 0).context.validators;
     ShareAllocation::check_tolerance(validators, max_change_count)
