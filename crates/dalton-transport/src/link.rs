@@ -344,7 +344,8 @@ impl Link {
             max_datagram_bytes: self.max_datagram_bytes,
             round_trip: controller.get_base_round_trip(),
             queue_delay: control_delay.max(datagram_delay).max(urgent_delay)
-                + controller.get_queue_delay(),
+                + controller.get_queue_delay()
+                + controller.get_retransmission_delay(),
             bulk_queue_delay,
             queued_bytes: queue_sizes.iter().sum(),
         })

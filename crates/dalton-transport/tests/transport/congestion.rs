@@ -114,6 +114,21 @@ fn copies_carry_light_streams_through_loss_of_half_the_packets() {
 }
 
 #[test]
+fn only_severe_loss_counts_as_a_queue() {
+    for (loss_percent, is_severe) in [(10.0, false), (50.0, true)] {
+        let mut mesh = Mesh::connect(2, 100);
+        mesh.update_link(0, 1, |link| link.loss_percent = loss_percent);
+        mesh.run_steps(5000, |mesh, time_ms| {
+            if time_ms.is_multiple_of(50) {
+                mesh.send_frame(0, 1, Control, 200);
+            }
+        });
+        let queue_delay = mesh.get_status(0, 1).queue_delay;
+        assert_eq!(queue_delay >= from_ms(200), is_severe, "{loss_percent}%: {queue_delay:?}");
+    }
+}
+
+#[test]
 fn a_longer_route_is_not_taken_for_congestion() {
     let mut mesh = Mesh::connect(2, 20);
     mesh.update_links(|link| link.delay_ms = 120.0);
