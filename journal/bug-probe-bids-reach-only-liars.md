@@ -14,7 +14,7 @@ So only copies to more than `f` stake are certain, which is 22 instead of 3 with
 **Result.** With 64 validators no bid was missed, and the safe leads were 125, 150 and 150 ms. `cutoff-attack-unsealed` passes. The other two then still failed, because their attackers reached only 6 cutoffs of 7 and 14.
 
 **The attacker deposed itself.** That also occurs with 13 validators. At the seventh cutoff the leader used a later reading, a tactic that makes its proposal invalid, and its accomplices were penalized by then.
-Its copy of one honest vote was apparently waiting for conflicting batch ids. With that tactic off it attacks every cutoff, so the two resized variants now turn it off. Their bounds are unchanged, and the `later-readings` files keep the tactic.
+Its copy of one honest vote was apparently waiting for conflicting batch ids. With that tactic off it attacks every cutoff, so the two resized variants now turn it off. Their bounds are unchanged, and a `later-readings` file of each keeps the tactic.
 
 **Test.** `known_issue_a_bid_is_late_if_its_three_recipients_are_byzantine` keeps the case.
 
