@@ -6,7 +6,10 @@
 
 **Fix.** If a new session gets `CKR_GENERAL_ERROR` or finds no token, the client finalizes the module and tries once more. It does so only if it has initialized that module itself, and no other key is in a call.
 
-**Test.** `test_hardware_keys_work_again_after_an_outage_of_their_storage`.
+**A fault of the fix,** which a second independent model tester found. Other keys kept their session handles, which the module then gave out again, so a key sealed with another token's secret. I had assumed that a stale handle fails, but only signatures are verified.
+A session from before a reset is now neither used nor closed.
+
+**Tests.** `test_hardware_keys_work_again_after_an_outage_of_their_storage`, `test_reset_of_a_module_changes_no_sealing_secret`.
 
 **Cost.** That ends all sessions of the module in the process. Other keys open new ones, but a library that began to use the module later loses its own.
 

@@ -86,6 +86,47 @@ def test_hardware_keys_work_again_after_an_outage_of_their_storage(hsm_key: Priv
         sign_and_verify_transfer(key)
 
 
+RESETTING_SOURCE = """
+import sys
+from contextlib import suppress
+from pathlib import Path
+from dalton_ledger import PrivateKey, _native
+directory, chain_id = Path(sys.argv[1]), bytes(32)
+sealing_key, *uris = sys.argv[2:]
+fund, bank = map(PrivateKey.open_pkcs11, uris)
+def derive_seed(key):
+    arguments = chain_id, bytes(32), bytes.fromhex(sealing_key)
+    return _native.BidSealer.for_proposals(key._key, *arguments)[1]
+expected = derive_seed(fund)
+moved = directory.rename(directory.with_suffix(".absent"))
+with suppress(OSError):
+    derive_seed(bank)
+moved.rename(directory)
+derive_seed(bank)
+assert derive_seed(fund) == expected
+"""
+G1_GENERATOR = (
+    "97f1d3a73197d7942695638c4fa9ac0fc3688c4f9774b905a14e3a3f171bac58"
+    "6c55e83ff97a1aeffb3af00adb22c6bb"
+)
+
+
+def test_reset_of_a_module_changes_no_sealing_secret(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (directory := tmp_path / "tokens").mkdir()
+    (tmp_path / "conf").write_text(f"directories.tokendir = {directory}\n")
+    monkeypatch.setenv("SOFTHSM2_CONF", str(tmp_path / "conf"))
+    monkeypatch.setenv("DALTON_PKCS11_PIN", "1234")
+    uris = {label: HSM_URI.replace("bank", label) for label in ("fund", "bank")}
+    for label, uri in uris.items():
+        options = ["--init-token", "--free", f"--label={label}", "--pin=1234", "--so-pin=5678"]
+        subprocess.run(["softhsm2-util", *options], check=True)
+        run_dalton("key", "generate", "--output", uri)
+    arguments = str(directory), G1_GENERATOR, *uris.values()
+    subprocess.run([sys.executable, "-c", RESETTING_SOURCE, *arguments], check=True)
+
+
 # Forwards to SoftHSM, except the function with the index INDEX, which runs PROLOGUE first.
 MODULE_SOURCE = """
 #include <dlfcn.h>

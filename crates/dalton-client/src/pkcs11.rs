@@ -41,6 +41,9 @@ static ACCEPTED_PINS: Mutex<BTreeMap<(String, String), Digest>> = Mutex::new(BTr
 /// `C_Initialize`.
 static INITIALIZED_MODULES: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
+/// By the path of a module, how often this crate has finalized it.
+static RESET_COUNTS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
+
 /// Held for reading during the calls of any module, which `C_Finalize` must not overlap.
 static FINALIZATION_LOCK: RwLock<()> = RwLock::new(());
 
@@ -96,6 +99,8 @@ struct Location {
 struct LabelledObjects {
     session: Session,
     label: String,
+    /// The module's [`RESET_COUNTS`] when the session was opened.
+    reset_count: u64,
 }
 
 impl Location {
@@ -113,7 +118,9 @@ impl Location {
         });
         Ok(Self {
             module: Pkcs11::new(&module_path)?,
-            module_path,
+            // Two paths can name one module.
+            module_path: std::fs::canonicalize(&module_path)
+                .map_or(module_path, |path| path.display().to_string()),
             token_label,
             label,
             pin: Some(pin),
@@ -135,11 +142,21 @@ impl Location {
             && let Ok(guard) = FINALIZATION_LOCK.try_write()
             && lock_mutex(&INITIALIZED_MODULES).remove(&self.module_path)
         {
+            *lock_mutex(&RESET_COUNTS).entry(self.module_path.clone()).or_default() += 1;
             self.module.clone().finalize()?;
             drop(guard);
             return run_operation(self);
         }
         result
+    }
+
+    fn get_reset_count(&self) -> u64 {
+        lock_mutex(&RESET_COUNTS).get(&self.module_path).copied().unwrap_or_default()
+    }
+
+    /// After a reset, the handle of `session` can be that of another key's, so it is not even closed.
+    fn forget_stale_session(&self, session: &mut Option<(LabelledObjects, ObjectHandle)>) {
+        std::mem::forget(session.take_if(|it| it.0.reset_count != self.get_reset_count()));
     }
 
     fn open_session(&mut self, is_writable: bool) -> Result<LabelledObjects, Pkcs11Error> {
@@ -165,7 +182,11 @@ impl Location {
             module.open_ro_session(slot)?
         };
         self.log_in(slot, &session)?;
-        Ok(LabelledObjects { session, label: self.label.clone() })
+        Ok(LabelledObjects {
+            session,
+            label: self.label.clone(),
+            reset_count: self.get_reset_count(),
+        })
     }
 
     /// A login covers all sessions of the process, and the module checks no PIN while it lasts. So
@@ -328,6 +349,7 @@ impl Pkcs11Key {
     ) -> io::Result<T> {
         let KeyState { location, session } = &mut *lock_mutex(&self.state);
         let result = location.run_with_reset(|location| {
+            location.forget_stale_session(session);
             if let Some(Ok(output)) =
                 session.as_ref().map(|(objects, key)| operation(objects, *key))
             {
@@ -349,7 +371,10 @@ impl Pkcs11Key {
 impl Drop for Pkcs11Key {
     fn drop(&mut self) {
         let _guard = FINALIZATION_LOCK.read();
-        self.state.get_mut().unwrap_or_else(PoisonError::into_inner).session = None;
+        let KeyState { location, session } =
+            self.state.get_mut().unwrap_or_else(PoisonError::into_inner);
+        location.forget_stale_session(session);
+        *session = None;
     }
 }
 
