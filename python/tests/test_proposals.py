@@ -15,7 +15,7 @@ from dalton_ledger import (
     Undetermined,
 )
 from dalton_ledger.auctions import BidContent
-from dalton_ledger.operations import RotateKey
+from dalton_ledger.operations import RotateKey, SubmitBid
 
 from .cluster import BID, DAY_MS, Cluster, create_terms, wait_until
 from .readers import register_account, wait_for_validators
@@ -53,6 +53,15 @@ def test_disclosure_opens_no_other_bid(cluster: Cluster, client: Client) -> None
     for proposal in replace(file.proposal, operation=direct.body.operation), other.proposal:
         with pytest.raises(FormatError, match="bid_disclosure"):
             replace(file, proposal=proposal).with_approval(cluster.alice)
+
+
+def test_bid_with_an_invalid_timelock_is_not_approved(cluster: Cluster, client: Client) -> None:
+    file = client.propose_bid(cluster.alice, cluster.create_auction(client, DAY_MS // 6), BID)
+    bid = file.proposal.operation
+    assert isinstance(bid, SubmitBid)
+    proposal = replace(file.proposal, operation=replace(bid, payload=b"\0" + bid.payload[1:]))
+    with pytest.raises(FormatError, match="bid_disclosure"):
+        replace(file, proposal=proposal).with_approval(cluster.alice)
 
 
 def test_ledger_opens_a_proposed_bid_to_the_disclosed_content(

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use dalton_sealing::{BidSealer, SealedBid, SealingError, derive_proposal_seed, is_sealed_payload};
+use dalton_sealing::{BidSealer, SEALED_BID_BYTES, SealedBid, SealingError, derive_proposal_seed};
 use dalton_types::{
     AuctionId, BidContent, BidSigner, ChainContext, ChainId, Digest, Domain, KeySignature,
     Operation, OperationProposal, PublicKey, Refusal, SealingKey, SignatureCheck, Signer,
@@ -119,7 +119,7 @@ impl OperationFile {
             BidContent::from_plaintext(&sealer.open_bid(SealedBid { bid_id, version, payload })?)
         };
         match self.bid_disclosure.and_then(open_payload) {
-            None if is_sealed_payload(payload) => Err(ApprovalError::UndisclosedBid),
+            None if payload.len() == SEALED_BID_BYTES => Err(ApprovalError::UndisclosedBid),
             content => Ok(content),
         }
     }

@@ -49,7 +49,15 @@ pub fn describe_proposal(file: &OperationFile) -> Result<Report, ApprovalError> 
             text += &format_field("Limit", format!("{amount} for {bidder}"));
         }
     }
-    text.extend(content.map(|content| format_field("Sealed", format_bid_content(content))));
+    if let Some((content, disclosure)) = content.zip(file.bid_disclosure) {
+        text += &format_field("Sealed", format_bid_content(content));
+        text += &format_field("Sealing key", disclosure.sealing_key);
+    } else if matches!(proposal.operation, Operation::Bid { .. }) {
+        text += &format_field(
+            "WARNING",
+            "the payload is not sealed, so a sealed auction opens it as malformed",
+        );
+    }
     text += &format_field("Valid until", format_time(proposal.expiry_ms));
     let approvers = Vec::from_iter(approvals.iter().map(|approval| approval.public_key));
     text.extend(approvers.iter().map(|key| format_field("Approved by", key.to_address())));
