@@ -9,3 +9,6 @@
 **Test.** `test_scan_of_large_blocks_yields_to_lookups`.
 
 **Cost.** A wrong estimate adds the size of the lookups once, and what the stream has read ahead.
+
+**Second find.** With that fix, 244 of 2,200 still had no outcome after 60 s. A list that had expired before the call was sent and refused before each lookup, which took 2.6 kB per id.
+It is now only looked up, if it has over 60 ids and a new block has shown that validators can answer. The test is `test_long_expired_list_is_not_sent`.

@@ -27,7 +27,7 @@ from .test_private_reads import connect_through_buffering_proxy
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
 
-def count_expiry_requests(cluster: Cluster, transaction_count: int) -> int:
+def count_expiry_requests(cluster: Cluster, transaction_count: int, kind: str | None = None) -> int:
     """Counts requests, because the number that exceeds `timeout_s` depends on the link."""
     kinds: list[str] = []
 
@@ -43,12 +43,16 @@ def count_expiry_requests(cluster: Cluster, transaction_count: int) -> int:
             for _ in range(transaction_count)
         ]
         assert client.submit_transactions(expired) == [Expired()] * len(expired)
-    return len(kinds)
+    return kinds.count(kind) if kind else len(kinds)
 
 
 def test_many_expired_transactions_share_one_scan(tmp_path: Path) -> None:
     with start_cluster(tmp_path) as idle_cluster:
         assert count_expiry_requests(idle_cluster, 5000) < 5000
+
+
+def test_long_expired_list_is_not_sent(cluster: Cluster) -> None:
+    assert count_expiry_requests(cluster, 100, "submit") < 100
 
 
 def test_scan_of_large_blocks_yields_to_lookups(tmp_path: Path) -> None:

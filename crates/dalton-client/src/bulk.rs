@@ -69,7 +69,7 @@ impl Client {
         };
         let submit_current = async {
             let expired = submission.send_queue(current, true).await;
-            let undecided = submission.scan_expired(expired).await;
+            let (undecided, _) = submission.scan_expired(expired).await;
             submission.send_queue(submission.look_up_expired(undecided).await, false).await;
         };
         let submit_both =
@@ -131,14 +131,15 @@ impl BulkSubmission<'_> {
     }
 
     /// Decides the expired transactions from the entries of their blocks, if those are smaller than
-    /// a lookup of each. Returns the transactions that remain undecided.
-    async fn scan_expired(&self, mut queue: Queue) -> Queue {
+    /// a lookup of each. Returns the transactions that remain undecided, and whether the list is
+    /// long and a new block has shown that validators can answer its lookups.
+    async fn scan_expired(&self, mut queue: Queue) -> (Queue, bool) {
         let mut indexes = HashMap::<TransactionId, Vec<usize>>::default();
         for (index, transaction) in &queue {
             indexes.entry(transaction.get_id()).or_default().push(*index);
         }
         let Some(mut ids) = self.select_scanned_ids(indexes.keys().copied().collect()).await else {
-            return queue;
+            return (queue, false);
         };
         let report_outcome = |id, outcome: Outcome| {
             let mut results = lock_mutex(&self.results);
@@ -146,13 +147,19 @@ impl BulkSubmission<'_> {
         };
         // The scanned blocks can be far larger than the new one.
         let max_bytes = self.estimate_lookup_bytes(ids.len()) as usize;
-        self.client.get_validators().scan_blocks_within(max_bytes, &mut ids, report_outcome).await;
+        if !ids.is_empty() {
+            self.client
+                .get_validators()
+                .scan_blocks_within(max_bytes, &mut ids, report_outcome)
+                .await;
+        }
         let results = lock_mutex(&self.results);
         queue.retain(|&(index, _)| results[index].is_none());
-        queue
+        (queue, true)
     }
 
-    /// Returns `None` if lookups are smaller. A new block stands for all of the scan.
+    /// Returns no id if lookups are smaller. A new block stands for all of the scan. Returns `None`
+    /// for a short list, without such a block, or if nothing has expired at it.
     async fn select_scanned_ids(
         &self,
         mut ids: BTreeSet<TransactionId>,
@@ -170,7 +177,7 @@ impl BulkSubmission<'_> {
         let block_count = (span_ms + MAX_EXPIRY_MS) / context.parameters.block_interval_ms;
         let entry_bytes = header.transaction_count as usize * size_of::<BlockEntry>();
         let scan_bytes = block_count * (get_encoded_size(&block) + entry_bytes) as u64;
-        (scan_bytes < self.estimate_lookup_bytes(ids.len())).then_some(ids)
+        Some(if scan_bytes < self.estimate_lookup_bytes(ids.len()) { ids } else { BTreeSet::new() })
     }
 
     fn estimate_lookup_bytes(&self, id_count: usize) -> u64 {
@@ -205,9 +212,17 @@ impl BulkSubmission<'_> {
     /// Starts again if validators prune meanwhile, or each transaction would need a scan of its own.
     async fn decide_overdue(&self, mut overdue: Queue) {
         loop {
-            overdue = self.scan_expired(self.decide_pruned(overdue).await).await;
+            let uses_lookups;
+            (overdue, uses_lookups) = self.scan_expired(self.decide_pruned(overdue).await).await;
+            let decide_each = async {
+                let mut queue = overdue.clone();
+                if uses_lookups {
+                    queue = self.look_up_expired(queue).await;
+                }
+                self.send_queue(queue, false).await
+            };
             tokio::select! {
-                _ = self.send_queue(overdue.clone(), false) => return,
+                _ = decide_each => return,
                 () = self.wait_for_pruning(&overdue) => {}
             }
             let results = lock_mutex(&self.results);
