@@ -164,7 +164,9 @@ impl BatchExchange {
                     {
                         Some(Claim::Holder)
                     } else if time_votes.has_listing(source, &id) {
-                        Some(if owners.contains(source) {
+                        // A voter that lags behind a committed block has probably lost its disk.
+                        let is_lagging = !is_live && env.peers.get_status(source).is_catching_up;
+                        Some(if owners.contains(source) || is_lagging {
                             Claim::SuspectedHolder
                         } else {
                             Claim::Holder

@@ -326,3 +326,17 @@ fn a_restarted_owner_flushes_each_due_bid_in_a_bid_slot_of_its_cutoff() {
         );
     }
 }
+
+#[test]
+fn a_committed_batch_is_not_requested_first_from_a_voter_that_has_lost_it() {
+    let Fixture { mut harness, mut batches } = Fixture::new();
+    let batch = harness.create_batch(3, 1);
+    let votes =
+        harness.keys.sign_time_votes(get_time(0), get_time(150), std::slice::from_ref(&batch));
+    harness.change_status(1, |status| status.is_catching_up = true);
+    harness.change_status(2, |status| status.committed_height = Height(1));
+    harness.env.recovery.handle_commit(harness.env.now.monotonic);
+    batches.fetch_batches(&mut harness.env, Height(1), &TimeVoteSet::pack(&votes), vec![batch.id]);
+    let request = Message::BatchRequest { height: Height(1), ids: vec![batch.id] };
+    assert_eq!(harness.take_messages(), [(Some(2), request)]);
+}

@@ -65,7 +65,7 @@ pub enum Claim {
     /// A holder that is asked first while its window has room.
     PreferredHolder,
     Holder,
-    /// A holder that should have sent the item by itself.
+    /// A holder that should have sent the item by itself, or that may have lost it.
     SuspectedHolder,
     /// It is asked only after a failure, or if there is no holder. Holders can lose items in a crash.
     Unknown,
