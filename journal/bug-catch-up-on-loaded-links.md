@@ -42,3 +42,12 @@ Seeds 14 to 61 reached 5.7 s before that commit and 6.5 s with it.
 
 **What a fix would need.** Votes and acknowledgements leave about 360 KB/s for the backlog, so it takes 18 of the 20 s on links that never idle. In a trace the validator gained nothing for 16 s, while the clients were refused
 and resent 3,097 transfers. Only slowing the transfers during any catch-up would give a margin, and one liar could then claim a catch-up to slow everyone. That was not built.
+
+## Since transfers wait for lagging commits
+
+[That fix](bug-full-links-stop-commits.md) narrowed the pause to 1.3 to 2.2 s in seeds 1 to 12, with at most one view change. Four exceed 2 s, and all exceed the bound of 1 s.
+With 50 ms blocks it rose from 3.2 to 3.8 s to 4.0 to 4.2 s in seeds 1 to 5. In one trace, a late view change and the return of the stopped validator followed the catch-up.
+
+A count of the bytes found nothing left to save. The guess that the first resend is discarded was wrong: 40 blocks behind, the validator keeps it. From its restart on, its three links carry about 1,380 of at most 1,437 KB/s.
+The load takes 1,050, so 20 s repay 6.6 MB, which is what it missed without the blocks that are in flight. It is 12 blocks behind when the quorum needs it.
+Detection and the next commit take 0.55 s, so a pause under 1 s needs a lag of three blocks. Only refusing about 5% of the transfers during every catch-up gives that, and [such a reserve](flow-control.md#versions) raised another scenario's p99 to over 19 s.

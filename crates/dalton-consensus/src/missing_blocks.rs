@@ -149,10 +149,12 @@ impl MissingBlocks {
         let next_height = self.get_next_height(chain);
         let demand = self.create_demand(env, chain, next_height);
         // Only while the quorum waits may blocks compete with the first batches and the live traffic.
+        let proven_count = next_height.0 - 1 - chain.get_committed_height().0;
         let block_count = match chain.are_peers_committing {
-            true => MIN_WINDOW_BLOCK_COUNT
-                .min(next_height.0 - 1 - chain.get_committed_height().0 + MAX_LAG_BLOCKS),
-            false => (WINDOW_BYTES / demand.size_bytes)
+            true => MIN_WINDOW_BLOCK_COUNT.min(proven_count + MAX_LAG_BLOCKS),
+            // Blocks that have arrived and wait for their batches occupy no link.
+            false => (proven_count + WINDOW_BYTES / demand.size_bytes)
+                .min(2 * WINDOW_BYTES / demand.size_bytes)
                 .clamp(MIN_WINDOW_BLOCK_COUNT, MAX_WINDOW_BLOCK_COUNT),
         };
         // No honest peer is further above the witnessed height, unless it alone has committed.

@@ -15,6 +15,9 @@ const COMMIT_WINDOW_COUNT: u64 = 4;
 /// answers, and neither its congestion window nor the window of the source grows.
 const MIN_BACKGROUND_ITEM_COUNT: u64 = 3;
 const MAX_CATCH_UP_BYTES: u64 = MAX_IN_FLIGHT_BYTES / 4 * 3;
+/// Added to those totals while the chain grows. Without it, a catch-up over a round trip of 120 ms would
+/// be slower than the default burst capacity.
+const BACKGROUND_BYTES: u64 = 4 << 20;
 /// An item is requested from several sources at once only while less than this is in flight.
 const MAX_DUPLICATED_BYTES: u64 = MAX_IN_FLIGHT_BYTES / 4;
 /// While commits are paused, this much goes to as many sources as after one more failure.
@@ -172,14 +175,15 @@ impl<'a> Round<'a> {
     fn has_room(&self, source: &Source, demand: Demand) -> bool {
         let min_bytes =
             MIN_BACKGROUND_ITEM_COUNT * self.max_size_bytes * u64::from(self.fetcher.is_background);
+        let extra_bytes = BACKGROUND_BYTES * u64::from(self.fetcher.is_background);
         let (window_count, is_within_total) = match demand.priority {
             // What silent sources owe must not keep a retry from the others.
             FetchPriority::Commit => (
                 COMMIT_WINDOW_COUNT,
                 (demand.is_withheld && source.answered_at.is_some())
-                    || self.queued_bytes - self.timed_out_bytes < MAX_IN_FLIGHT_BYTES,
+                    || self.queued_bytes - self.timed_out_bytes < MAX_IN_FLIGHT_BYTES + extra_bytes,
             ),
-            FetchPriority::CatchUp => (1, self.queued_bytes < MAX_CATCH_UP_BYTES),
+            FetchPriority::CatchUp => (1, self.queued_bytes < MAX_CATCH_UP_BYTES + extra_bytes),
         };
         is_within_total && source.queued_bytes < (window_count * source.window_bytes).max(min_bytes)
     }

@@ -111,6 +111,18 @@ fn many_small_blocks_are_requested_at_once_but_few_large_ones() {
 }
 
 #[test]
+fn blocks_that_wait_for_their_batches_do_not_fill_the_window() {
+    for (proven_count, expected_count) in [(768, 768), (1500, 36)] {
+        let mut missing =
+            MissingBlocks { proven_height: Height(proven_count), ..Default::default() };
+        missing.sizes_bytes.insert(Height(1), 8 << 10);
+        let requests = request_heights(&mut create_halted_harness(), &mut missing);
+        let height = requests.iter().map(|(height, _)| *height).max().unwrap_or(0);
+        assert!((proven_count + 1..=proven_count + expected_count).contains(&height), "{height}");
+    }
+}
+
+#[test]
 fn premature_blocks_are_bounded_and_dropped_with_the_trust_in_their_sender() {
     let (mut harness, mut missing, sender) =
         (create_halted_harness(), MissingBlocks::default(), ValidatorIndex(1));
