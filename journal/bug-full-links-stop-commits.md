@@ -16,7 +16,8 @@ Counting each validator's bytes per message type and half second showed four. Th
 
 ## Fix
 
-- **On saturated or slow links, transfers wait while commits lag,** and each such backlog halves the window. The short queue in front of the window then refuses them. The backlog counts as an overload.
+- **On saturated links, transfers wait while commits lag,** and each such backlog halves the window. The short queue in front of the window then refuses them. The backlog counts as an overload.
+  It starts only with a sign of saturation, and a lag that is left after 5 s is tolerated.
 - **With 24 validators or more, each measures its links** with pairs of packets. On slow ones a leader sends a proposal to one relay per region and its digest to the others, and paces a backlog.
   Time votes then name slots only, one voter's answer serves for the others, the first window is 8 KiB, and the view timeout has 10 ms more per validator.
 
@@ -42,6 +43,8 @@ The last row took 32 validators on 6 Mbit/s from 1.9 to 2.9 s in three seeds to 
 | The leader's path also limits each owner's window | Not needed with shared ids, and a leader could have held back repeated bids |
 | Later inquiries and signature requests in an overload; one batch per two closes | No gain once ids were shared |
 | A copy is requested after 200 ms | Slow relays were excluded in turn, until the leader sent every copy itself |
+| A backlog keeps the links saturated for as long as commits lag | By reading: after one saturation, slow disks or a leader that delays every block could have stopped all transfers for good |
+| Probes as large as the packets | With packets of 16,000 bytes two small ones share a packet, so the links seem fast. Large ones did not find them slow either, while MTU discovery overflowed them |
 | Small chunks behind any bottleneck | In packets of 16,000 bytes they arrive together and hide the bottleneck. Four validators' goodput fell from 3,800 to 2,000 tx/s |
 
 ## Cost
@@ -49,7 +52,8 @@ The last row took 32 validators on 6 Mbit/s from 1.9 to 2.9 s in three seeds to 
 - With 24 validators or more, each sends 4 KB per peer at its start, and then 4 KB/s. Fewer send nothing new.
 - On slow links a proposal takes one more hop within a region, and a backlog drains at three times real time at most. A relay that fails delays its group by 600 ms and a round trip, and is then not used for 10 s.
   With 64 validators, a leader that runs but does not commit is replaced 640 ms later.
-- Transfers that were accepted before a backlog wait for its end. After the burst on 1 Mbit/s few of them commit before they expire.
+- Transfers that were accepted before a backlog wait for its end. After the burst on 1 Mbit/s few of them commit before they expire, and the longest gap is 0.6 to 2.0 s in nine seeds.
+- While the load exceeds the links, a leader that delays commits also holds back transfers, for up to 5 s at a time.
 - The peer protocol has two more kinds of message.
 
 ## Tests

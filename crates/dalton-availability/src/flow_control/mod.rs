@@ -59,6 +59,9 @@ const MAX_PACING_DEBT: Duration = Duration::from_millis(250);
 /// trips and this allowance.
 const BACKLOG_ROUND_TRIP_COUNT: u32 = 3;
 const BACKLOG_ALLOWANCE: Duration = Duration::from_millis(400);
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(5);
+/// The delay that a stall of the peers causes ends sooner than this.
+const MIN_BLOCKING_DELAY_DURATION: Duration = Duration::from_millis(250);
 const LOW_RATE_MEMORY: Duration = Duration::from_secs(30);
 
 /// A point in the sequence of all bytes that this process has sent.
@@ -106,6 +109,8 @@ pub struct FlowController {
     queued_peers: [ValidatorMask; 2],
     /// Whether the links to a majority were delayed at the last link status.
     was_delayed: bool,
+    /// The last link status at which they were not.
+    undelayed_at: MonotonicTime,
     base_round_trip: Duration,
     bottleneck_bytes_per_s: Option<u32>,
     /// Whether commits wait for a fetch, with which transfers would compete.
@@ -113,8 +118,10 @@ pub struct FlowController {
     /// Whether that fetch is a catch-up behind a bottleneck. It stays set until commits resume,
     /// because the peer fetches its last blocks after it has stopped reporting the catch-up.
     is_catch_up_awaited: bool,
-    /// The commit lag on saturated links, while it is so long that transfers would only add to it.
-    backlog: Option<Duration>,
+    /// Since when transfers have waited for a commit lag on saturated links, and that lag.
+    backlog: Option<(MonotonicTime, Duration)>,
+    /// The commit lag that remained although transfers had waited for [`MAX_BACKLOG_DURATION`].
+    unrelated_lag: Duration,
     low_rate_until: MonotonicTime,
     /// The rate for bids in bytes per second, and their one-way delay.
     bid_path: Option<(f64, Duration)>,
@@ -138,7 +145,7 @@ impl FlowController {
 
     /// Returns the commit lag, if transfers must wait for it to end.
     pub fn get_backlog(&self) -> Option<Duration> {
-        self.backlog
+        self.backlog.map(|(_, commit_lag)| commit_lag)
     }
 
     /// Returns whether the links are slow: by probes, or because all together have lately been
@@ -151,18 +158,29 @@ impl FlowController {
     /// `commit_lag` is the age of the last committed block, or of an older uncommitted own batch.
     ///
     /// Receipts miss much of what an overflow drops, and the votes and repairs that share the links.
-    /// Commits miss nothing. They count only on saturated or slow links, because a leader controls them.
+    /// Commits miss nothing. But a leader controls them, so a backlog starts only with a sign of
+    /// saturation, and a lag that outlasts it has another cause.
     pub fn update_backlog(&mut self, env: &Environment, commit_lag: Duration) {
+        let now = env.now.monotonic;
         let interval = Duration::from_millis(env.identity.context.parameters.block_interval_ms);
         let max_lag =
             interval + BACKLOG_ROUND_TRIP_COUNT * self.base_round_trip + BACKLOG_ALLOWANCE;
-        let backlog = ((self.is_saturated() || self.window.has_slow_probes)
-            && env.is_quorum_reachable
-            && commit_lag > max_lag)
-            .then_some(commit_lag);
-        let is_new = std::mem::replace(&mut self.backlog, backlog).is_none();
-        if backlog.is_some() {
-            self.window.record_backlog(env.now.monotonic, is_new);
+        if commit_lag <= max_lag {
+            self.unrelated_lag = Duration::ZERO;
+        } else if self.backlog.is_some_and(|(since, _)| since + MAX_BACKLOG_DURATION <= now) {
+            self.unrelated_lag = commit_lag;
+        }
+        // An overflow can drop the receipts that would show it.
+        let is_blocked = self.undelayed_at + MIN_BLOCKING_DELAY_DURATION <= now
+            && (self.is_saturated()
+                || self.get_unacknowledged_bytes() >= self.window.get_size_bytes());
+        let since = self.backlog.take().map(|(since, _)| since);
+        if env.is_quorum_reachable
+            && commit_lag > max_lag + self.unrelated_lag
+            && (since.is_some() || is_blocked || self.window.has_saturation_sign())
+        {
+            self.backlog = Some((since.unwrap_or(now), commit_lag));
+            self.window.record_backlog(now, since.is_none());
         }
     }
 
@@ -277,6 +295,9 @@ impl FlowController {
         let delay =
             find_majority_value(env, |peer| self.links.get(&peer).map(|link| link.queue_delay));
         let is_delayed = delay.flatten() > Some(TARGET_QUEUE);
+        if !is_delayed {
+            self.undelayed_at = now;
+        }
         if std::mem::replace(&mut self.was_delayed, is_delayed)
             && is_delayed
             && (self.window.has_slow_probes || self.has_bottleneck(env))

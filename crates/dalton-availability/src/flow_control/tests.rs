@@ -361,3 +361,37 @@ fn many_bids_displace_transfers_only_during_a_shortage() {
         assert!(!flow.is_reserved_for_bids(10_000));
     }
 }
+
+impl Fixture {
+    /// Returns for how many of the ticks in `duration_ms` transfers wait for a commit lag of `lag_ms`.
+    fn count_backlog_ticks(&mut self, duration_ms: u64, lag_ms: u64, bytes_per_s: u64) -> usize {
+        let has_backlog = |_: &_| {
+            self.offer_load(50, bytes_per_s * u64::from(self.flow.get_backlog().is_none()));
+            self.flow.update_backlog(&self.harness.env, Duration::from_millis(lag_ms));
+            self.flow.get_backlog().is_some()
+        };
+        (0..duration_ms / 50).filter(has_backlog).count()
+    }
+}
+
+#[test]
+fn a_commit_lag_holds_back_transfers_only_on_saturated_links_and_keeps_them_saturated() {
+    for (slow_count, expected_count) in [(0, 0), (6, 80)] {
+        let mut fixture = Fixture::new(slow_count);
+        fixture.offer_load(3000, 2 * SLOW_BYTES_PER_S);
+        assert_eq!(fixture.count_backlog_ticks(4000, 1000, 0), expected_count);
+        assert_eq!(fixture.flow.is_saturated(), expected_count > 0);
+        assert_eq!(fixture.count_backlog_ticks(50, 800, 0), 0);
+    }
+}
+
+#[test]
+fn a_leader_that_delays_every_commit_holds_back_transfers_only_once() {
+    let mut fixture = Fixture::new(6);
+    fixture.offer_load(3000, 2 * SLOW_BYTES_PER_S);
+    assert_eq!(fixture.count_backlog_ticks(30_000, 1500, 2 * SLOW_BYTES_PER_S), 100);
+    // Without a new sign of saturation, timely commits in between gain it nothing.
+    fixture.offer_load(5000, 0);
+    assert_eq!(fixture.count_backlog_ticks(50, 800, 0), 0);
+    assert_eq!(fixture.count_backlog_ticks(4000, 1500, 0), 0);
+}

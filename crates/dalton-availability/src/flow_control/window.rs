@@ -11,6 +11,8 @@ const SLOW_INITIAL_BYTES: f64 = 8192.0;
 /// Added to every window, so that owners who share a bottleneck converge to equal rates.
 const MIN_BYTES: f64 = 2048.0;
 const MIN_BYTES_PER_S: f64 = 8000.0;
+/// The same after a backlog, which even that rate can cause.
+const MIN_BACKLOG_BYTES_PER_S: f64 = 1000.0;
 /// The queue that keeps a saturated link busy. It is half of the safe lead's margin.
 pub const TARGET_QUEUE: Duration = Duration::from_millis(40);
 /// A shorter queue is that of one burst.
@@ -68,6 +70,8 @@ pub struct Window {
     /// The same for one that overflowed, and for any sign of saturation.
     overflowed_at: Option<MonotonicTime>,
     saturated_at: Option<MonotonicTime>,
+    /// The same for a backlog, which prolongs a saturation but is no sign of one.
+    backlog_at: Option<MonotonicTime>,
 }
 
 impl Window {
@@ -78,7 +82,8 @@ impl Window {
 
     /// Returns the delivered rate. On saturated links, a pause of the load does not lower it.
     pub fn get_bytes_per_s(&self) -> f64 {
-        self.bytes_per_s.max(MIN_BYTES_PER_S)
+        let has_backlog = self.backlog_at.is_some();
+        self.bytes_per_s.max(if has_backlog { MIN_BACKLOG_BYTES_PER_S } else { MIN_BYTES_PER_S })
     }
 
     /// Returns the time, in seconds, for which a byte stays in the window at the target queue.
@@ -87,6 +92,10 @@ impl Window {
     }
 
     pub fn is_saturated(&self) -> bool {
+        self.has_saturation_sign() || self.backlog_at.is_some()
+    }
+
+    pub fn has_saturation_sign(&self) -> bool {
         self.saturated_at.is_some()
     }
 
@@ -101,14 +110,19 @@ impl Window {
 
     /// The links stay saturated during a backlog, although nothing is sent. Each new one halves the rate.
     pub fn record_backlog(&mut self, now: MonotonicTime, is_new: bool) {
-        (self.queued_at, self.saturated_at) = (Some(now), Some(now));
+        (self.queued_at, self.backlog_at) = (Some(now), Some(now));
         if is_new {
             (self.size_bytes, self.bytes_per_s) = (self.size_bytes / 2.0, self.bytes_per_s / 2.0);
         }
     }
 
     pub fn handle_tick(&mut self, now: MonotonicTime) {
-        for time in [&mut self.queued_at, &mut self.overflowed_at, &mut self.saturated_at] {
+        for time in [
+            &mut self.queued_at,
+            &mut self.overflowed_at,
+            &mut self.saturated_at,
+            &mut self.backlog_at,
+        ] {
             time.take_if(|time| *time + SATURATION_MEMORY < now);
         }
     }

@@ -1,6 +1,6 @@
 //! Measuring the backlog of admitted work, from which the admission limit follows.
 //!
-//! The commit lag is an input only on limited links: a leader controls it, and could throttle the
+//! The commit lag is an input only on saturated links: a leader controls it, and could throttle the
 //! cluster by imitating a slow one. Each validator measures its own queues, and reports the result to all.
 
 use std::time::Duration;
