@@ -34,6 +34,13 @@ Counting each validator's bytes per message type and half second showed four. Th
 
 The last row took 32 validators on 6 Mbit/s from 1.9 to 2.9 s in three seeds to 0.7 s in one. They had paused for 4 s and committed nothing.
 
+The other two scenarios with 64 validators, on 20 Mbit/s:
+
+| Scenario | Longest gap, before and after | Still open |
+| --- | --- | --- |
+| `overload-links-fivefold` | 21 s; 0.6 to 0.7 s in three intermediate builds | 2 to 4 validators are unconfirmed at the cutoff, and 270 to 964 transfers are refused after the overload. Both are marked |
+| `overload-links-large-packets` | 31 s; 1.3 s, or 3.8 s if an overflow of most links does not count as saturation | MTU discovery sends 63 packets of up to 16 KB at once, and one wait outside the measured period exceeds 2 s. Nothing is certified during the overload, so its test still fails. Not tried: dropping those packets on a link that overflows |
+
 ## Dropped
 
 | Attempt | Why |

@@ -348,6 +348,7 @@ impl Link {
                 + controller.get_retransmission_delay(),
             bulk_queue_delay,
             queued_bytes: queue_sizes.iter().sum(),
+            has_overflow: controller.is_saturated(now),
         })
     }
 

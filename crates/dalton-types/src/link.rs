@@ -47,6 +47,8 @@ pub struct LinkStatus {
     pub bulk_queue_delay: Duration,
     /// The unsent messages of all priorities.
     pub queued_bytes: usize,
+    /// Whether the path has lost packets behind a lasting queue within the last seconds.
+    pub has_overflow: bool,
 }
 
 impl LinkStatus {

@@ -90,6 +90,9 @@ impl BatchExchange {
         let has_slow_probes = slow_peers.is_some_and(|peers| {
             validators.sum_stake(peers.iter_indexes()) >= validators.get_majority_stake()
         });
+        if slow_peers.is_some() {
+            self.flow.detect_overflow(env);
+        }
         self.has_slow_links =
             self.flow.update_slow_links(env.now.monotonic, has_slow_probes) && slow_peers.is_some();
         self.has_slow_links

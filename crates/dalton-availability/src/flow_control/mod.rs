@@ -155,6 +155,14 @@ impl FlowController {
         has_slow_probes || now < self.low_rate_until
     }
 
+    /// Saturates the window if the links to a majority overflow. With many validators that takes no chunk.
+    pub fn detect_overflow(&mut self, env: &Environment) {
+        let has_overflow = |peer| self.links.get(&peer).is_some_and(|link| link.has_overflow);
+        if find_majority_value(env, has_overflow) == Some(true) {
+            self.window.record_saturation(env.now.monotonic);
+        }
+    }
+
     /// `commit_lag` is the age of the last committed block, or of an older uncommitted own batch.
     ///
     /// Receipts miss much of what an overflow drops, and the votes and repairs that share the links.

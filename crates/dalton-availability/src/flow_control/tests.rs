@@ -110,6 +110,7 @@ impl Fixture {
                     .drained_at
                     .get_duration_since(env.now.monotonic),
                 bulk_queue_delay: Duration::ZERO,
+                has_overflow: false,
                 queued_bytes: 0,
             };
             let links = Vec::from_iter((1..7).map(create_status));

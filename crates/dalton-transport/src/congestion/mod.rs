@@ -392,7 +392,7 @@ impl CongestionController {
         }
     }
 
-    fn is_saturated(&self, now: Instant) -> bool {
+    pub fn is_saturated(&self, now: Instant) -> bool {
         is_within(self.last_overflow_at, now, SATURATION_MEMORY)
     }
 

@@ -42,6 +42,7 @@ fn full_chunks_leave_before_the_batch_ends_and_follow_the_smallest_path() {
                 round_trip: Duration::ZERO,
                 queue_delay: Duration::ZERO,
                 bulk_queue_delay: Duration::ZERO,
+                has_overflow: false,
                 queued_bytes: 0,
             });
         let owner = &mut cluster.nodes[OWNER];
