@@ -4,6 +4,7 @@ use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 use dalton_types::*;
 
 use super::*;
+use crate::RateMessage;
 
 const PEER: ValidatorIndex = ValidatorIndex(1);
 const NOW_MS: u64 = 3000;
@@ -68,7 +69,33 @@ struct Pair {
 
 impl Pair {
     fn new() -> Self {
-        let chain = TestChain::new(&[1; 4], 1);
+        Self::with_validator_count(4)
+    }
+
+    /// The recipient has 23 peers, which report slow links.
+    fn with_slow_links() -> Self {
+        let mut pair = Self::with_validator_count(24);
+        let now = read_clocks(NOW_MS);
+        for peer in 1..24 {
+            pair.codecs[1].handle_event(now, Event::PeerConnected(ValidatorIndex(peer)));
+            for _ in 0..2 {
+                pair.deliver_from_peer(
+                    peer,
+                    PeerMessage::Rate(RateMessage::Report { is_slow: true }),
+                );
+            }
+        }
+        pair.codecs[1].handle_event(now, Event::LinkStatuses(Vec::new()));
+        pair
+    }
+
+    fn deliver_from_peer(&mut self, peer: u16, message: PeerMessage) {
+        let (now, sender) = (read_clocks(NOW_MS), ValidatorIndex(peer));
+        self.codecs[1].handle_event(now, Event::Message { sender, message, received_at: now });
+    }
+
+    fn with_validator_count(validator_count: usize) -> Self {
+        let chain = TestChain::new(&vec![1; validator_count], 1);
         let codecs = [(); 2].map(|()| {
             let identity = Identity {
                 context: Arc::clone(&chain.context),
@@ -290,4 +317,33 @@ fn an_owner_counts_as_hiding_once_more_than_f_stake_shows_or_lists_its_unknown_i
         assert!(is_hiding(&mut detector, now));
         assert!(!is_hiding(&mut detector, now + FULL_ID_PERIOD));
     }
+}
+
+#[test]
+fn on_slow_links_an_id_from_another_peer_saves_a_request_and_a_false_one_does_no_harm() {
+    for (variant, expected_counts) in [(0, &[][..]), (1, &[1])] {
+        let (mut pair, id) = (Pair::with_slow_links(), create_id(2, 0, 0));
+        pair.give_id(0, id);
+        pair.deliver_from_peer(5, PeerMessage::FullIds(vec![create_id(2, 0, variant)]));
+        let (message, _) = pair.send_votes(&[id]);
+        let full_counts = if variant == 0 { pair.exchange_messages() } else { pair.end_wait() };
+        assert_eq!((&full_counts[..], pair.take_received()), (expected_counts, vec![message]));
+    }
+}
+
+#[test]
+fn a_copy_counts_only_after_an_announcement_of_the_leader() {
+    let mut pair = Pair::with_slow_links();
+    let votes = pair.chain.sign_time_votes(GENESIS_TIME_MS, GENESIS_TIME_MS.add_ms(150), &[]);
+    let message = Message::TimeVotes(Arc::new(TimeVoteSet::pack(&votes)));
+    let compact = Arc::new(CompactMessage::new(&message, |_| false).unwrap());
+    let announcement = RelayMessage::Announcement(Digest::hash_bulk(&encode(&compact)));
+    for message in [RelayMessage::Copy(Arc::clone(&compact)), announcement] {
+        pair.deliver_from_peer(5, PeerMessage::Relay(message));
+    }
+    assert_eq!(pair.take_received(), []);
+    let targets = ValidatorMask::from_count(24);
+    let original = RelayMessage::Original { proposal: compact, targets };
+    pair.deliver_from_peer(5, PeerMessage::Relay(original));
+    assert!(pair.codecs[1].poll_action().is_none(), "a peer that does not lead was relayed");
 }
