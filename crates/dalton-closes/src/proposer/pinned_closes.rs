@@ -111,7 +111,9 @@ impl Proposer {
             }
             let derivation = Derivation::new(context, &votes.quorum);
             let ids = batches.select_batches(env, chain, &derivation, parent);
-            let period_ms = derivation.time_ms..=env.now.to_timestamp().add_ms(CUTOFF_GUARD_MS);
+            // A bid is late in a block at its cutoff.
+            let period_ms =
+                derivation.time_ms.add_ms(1)..=env.now.to_timestamp().add_ms(CUTOFF_GUARD_MS);
             let bids =
                 list_unextendable_bids(chain.get_application(), batches, ids.iter(), period_ms);
             if pinned.record_bids(bids.into_iter().map(|(_, bid)| bid)) {
