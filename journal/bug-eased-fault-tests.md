@@ -42,3 +42,17 @@ A model reviewer who wrote none of them reran each on 23f15f6.
 | The catch-up sweep's bound rose from 4 to 6.5 s | Seeds 2 to 13 pause for 0.9 to 4.5 s, with a median of 2.0 s. Of seeds 14 to 37, 4 exceed 4 s, with up to 6.5 s | Needed: 4 s had held by chance. But 6.5 s alone also passes the original bug's 3.4 and 5.1 s, so the median must now stay within 3 s |
 | `chaos-seed-310002115.toml` expects `median_accuracy` to fail | Crashes take the quorum 130 ms before a cutoff close. Two honest validators notice that 1 and 7 ms before it, and cast no vote. The cutoff's block is 3,322 ms before the median reading. The next 19 seeds pass | Needed: it is the [known issue](bug-late-readings-date-blocks.md). One violation of at most 3.5 s is allowed, and the recovery bound for which the seed was kept is unchanged. Since 6395cf3 the seed passes through a change of timing, and has no mark |
 | The heavy-loss sweep lost its bound of 6 s | Seeds 2 to 13 pause for 4.1 to 13.7 s, nine of them for over 6 s, with a median of 8.7 s. Seeds 14 to 37 have a median of 9.7 s and reach 16.4 s | 6 s needed the fix that was undone. Removing every bound was not needed, and passed the original halt of 33 s. The median must now stay within 13 s, and the maximum within 22 s |
+
+## Release 0.5.0
+
+An independent model's review of that release's commits disagreed with these.
+
+| Eased | Now |
+| --- | --- |
+| A guarantee in `intermittent_failures` needed no bound | `each_marked_guarantee_has_a_bound` requires one in every variant. `bare-quorum-loss-bursts` with 64 validators may have 4 violations: it had 3 before the later copies of votes, and none after |
+| Chaos seed 900016 was allowed to fail `recovery` | It meets the limit, and may fail nothing |
+| `silent-leader-after-outage` paused its validators instead of killing them | `silent-leader-after-restart` is the original. It passes with 64 validators, with 50 ms blocks, and in 20 seeds |
+| The expected failure for stakes that need over 128 shares was deleted, although earlier chains keep such stakes | It is back |
+| `isolated-leader` with 64 validators, and needless view changes with 50 ms blocks, had only marks that also pass without the bug | The first must fail, as it did in four of four seeds. The second must fail in one of 48 seeds, and did in two of six |
+
+`promise-check` had also come to accept a configuration hash with any count of recoveries. It now derives the count from the recovery blocks.

@@ -10,7 +10,8 @@ The reports of 11 runs of existing scenarios, with and without restakes, were id
 The checker has two new cases, which only this load can reach. A creation that fails with `market_halted` promises no auction, and an auction may be voided by a cancellation, its auctioneer's arrears or the outage rule `void`.
 A simulated client now takes the refusal `unauthorized` as an unknown outcome, as the real one does.
 
-**What it found.** No divergence, wrong supply, panic or lost transaction in 200 chaos seeds and 12 of state sync. Seeds 61 and 75 failed `median_accuracy`: a pinned close was dated 4.0 and 0.96 s before the median reading, as in [a known bug](bug-minority-dates-blocks.md).
+**What it found.** No divergence, wrong supply, panic or lost transaction in 200 chaos seeds and 12 of state sync. The same holds for 150 seeds with three times the updates and more faults.
+Three of those 350 failed `median_accuracy` at a pinned close. I first took that for [a known bug](bug-minority-dates-blocks.md). The one that I traced was [a new one](bug-pinned-close-for-late-bid.md).
 
 The first run forked, which was my mistake: the load sent malformed proposals, and the simulator lacks the node's check of a submission. The load now verifies its transactions.
 With the default load, fetching blocks always beat state sync in a chaos seed, so `operations-state-sync.toml` has an outage of a minute.
