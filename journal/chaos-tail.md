@@ -65,3 +65,15 @@ On 27ee4411, seeds 20000000 to 20000999 ran for each file. The next thousand was
 | | 20001054 | A recovery of 2,194 ms |
 | `chaos-recovery-leaders.toml` | 20000795 | `fair_capacity`: a pause of 2,431 ms |
 | | 20001054 | A recovery of 2,044 ms |
+
+## Four of 1,000 seeds from 410000000
+
+| Seed | Recovery, ms | Traced cause | After the fixes |
+| --- | --- | --- | --- |
+| 410000034 | 2,093 | [An unreachable leader kept its view](bug-hidden-outage-keeps-deadlines.md), and two clocks took 0.7 to 0.9 s to align | 2,120. The view change is 0.6 s earlier, but split requests now give a Byzantine leader a view |
+| 410000054 | 2,303 | [A leader that received nothing](bug-one-way-cuts-keep-leader.md), without liars | 1,355 |
+| 410000132 | 1,315 | It no longer failed | 1,269 |
+| 410000164 | 2,310 | A silent Byzantine leader | 1,956 |
+
+Of 194 seeds from 520000000 on, which guided no fix, none had a violation. That is too few to show a change of a rate of 0.4%.
+`chaos-successive-fetch-timeouts.toml` missed `recovery` in about 2% of its seeds, and now in none of 227. Its failing seed 45 had a Byzantine leader at a cutoff.

@@ -56,3 +56,15 @@ The slowest transaction took 3,133 ms at first, 2,941 ms with the new fetches al
 
 With them, the slowest transaction took 2,230 ms in `cutoff-attack-paused`, 2,364 in its variant with later readings, 2,640 with packet loss and 2,668 in `cutoff-attack-untimely`. None was uncertified.
 The other nine attack files were not run to their end on 64 validators. These runs and the two recoveries above preceded the commit timeout's change to the voters' round trip.
+
+## Byzantine leaders with the default settings (open)
+
+[Starting these deadlines when a voter returns](bug-hidden-outage-keeps-deadlines.md) cut `chaos-seed-9200231.toml` with 64 validators from 3,980 to 2,809 ms, with two silent leaders. With its own 8 validators, 5 of seeds 1 to 24 still miss the 2 s,
+by up to 528 ms. Each of the four that were traced has a silent leader and a pending cutoff. An earlier build missed 2 of 24, so the rate is not shown to have changed.
+
+Two more options were rejected by reasoning, and not built.
+
+| Option | Reason |
+| --- | --- |
+| A `NewView` with the request | A follower can see the quorum of requests one delay before the leader does, so no liar's deadline could be shorter. It saves one delay in the last view only, and each premature request removes a voter from a bare quorum |
+| Recovery leaders by default | They help only if one is honest. A list that the product chooses is public, so the liars can be those validators |

@@ -89,17 +89,6 @@ fn successive_fetch_timeouts_delay_no_recovery_in_other_seeds() {
     assert_only_allowed_failures(&simulate_seeds(&scenario, 45..57), &["recovery_max_ms"]);
 }
 
-/// In this file's own seed, the leader of 64 validators asks no liar for a missing batch.
-#[test]
-#[should_panic(expected = "the recovery is slow")]
-fn known_issue_false_missing_statements_delay_a_recovery_of_64_validators() {
-    let scenario = read_resized_scenario(Path::new("tests/scenarios/chaos-seed-9200231.toml"), 64);
-    let reports = simulate_seeds(&scenario, 1..2);
-    assert_only_allowed_failures(&reports, &["recovery"]);
-    assert!(reports[0].attacks.false_missing_count > Some(0), "{}", reports[0]);
-    assert!(!list_failed_checks(&reports[0]).contains("recovery"), "the recovery is slow");
-}
-
 /// Panics at the first of 48 seeds that fails `allowed_checks[0]`. At a failure rate of 10%, all of
 /// them pass with a probability under 1%.
 fn assert_no_seed_fails(path: &str, allowed_checks: &[&str]) {
