@@ -10,7 +10,9 @@ So the validators that publish a prunable range divide the heights by their rema
 **A partition was cut short** after 128 blocks or 5 s, as after a pause of pruning or at a slow store, and its other blocks were pruned unread. Waiting for the whole partition had been rejected, because a slow store would stop pruning.
 A validator now prunes up to the first block that it has not looked up, and continues at once. Fewer than 16 validators use several connections each.
 
-**Cost.** Pruning keeps up only while a lookup takes under about 2.4 s with four validators, or 9 s with 64, by arithmetic at the default interval.
+**Cost.** A slow archive lets pruning fall behind. I had computed a limit of 2.4 s per lookup with four validators, but an independent model tester's proxy with 1.5 s already made the retained blocks grow by 3 to 4 a second:
+each round spent more time on the random sample and on handshakes than on the partition. The two now run concurrently in small sets, and the partition has 15 s. In one run behind that proxy, 1,130 to 1,230 blocks stayed retained.
+Only that script shows it, and larger delays and sets were not run.
 
 **What remains.** Damage after the last read, which no protocol excludes. A faulty validator can skip its partition, and the last read of those blocks is then the archive's own, up to 60 s earlier.
 Giving each block to more than `f` stake would shorten only that window, for 22 reads per block with 64 validators, and was not built: `known_issue_an_honest_validator_looks_up_each_block`.

@@ -20,7 +20,7 @@ use dalton_client_protocol::{Query, Reply};
 use dalton_storage::{BlockReader, StorageError};
 use dalton_types::{ArchiveEntry, BlockHeader, Height, PublicKey, Transaction};
 use dalton_validator::Identity;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join_all, try_join, try_join_all};
 use rand::seq::IteratorRandom;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, timeout};
@@ -36,6 +36,8 @@ const MAX_PARTITION_BLOCK_COUNT: usize = 128;
 const PARTITION_CONNECTION_COUNT: usize = 16;
 /// No further lookup starts on a connection after this long.
 const SAMPLE_DURATION: Duration = Duration::from_secs(5);
+/// The same for a partition. It outweighs the connection's set-up, within a confirmation's lifetime.
+const PARTITION_DURATION: Duration = Duration::from_secs(15);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The heights whose remainder by `count` is `index`.
@@ -97,12 +99,17 @@ impl Sampler {
             let height = self.failed_heights.get(&archive.public_key).copied();
             let mut sample = Vec::from_iter(&sample);
             sample.sort_by_key(|block| Some(block.header.height) != height);
-            self.check_blocks(archive, sample).await?;
+            let check_sample = self.check_blocks(archive, sample, SAMPLE_DURATION);
             let checks = (0..connection_count.min(own_blocks.len())).map(|index| {
                 let blocks = own_blocks[index..].iter().step_by(connection_count);
-                self.check_blocks(archive, blocks.collect())
+                self.check_blocks(archive, blocks.collect(), PARTITION_DURATION)
             });
-            let skipped_heights = try_join_all(checks).await?.into_iter().flatten();
+            // One connection of each validator already fills a large set's lookup slots.
+            let (_, skipped_heights) = match connection_count {
+                1 => (check_sample.await?, try_join_all(checks).await?),
+                _ => try_join(check_sample, try_join_all(checks)).await?,
+            };
+            let skipped_heights = skipped_heights.into_iter().flatten();
             Ok(skipped_heights.min().map_or(last_height, |height| height.subtract_blocks(1)))
         };
         let results = self.runtime.block_on(join_all(archives.iter().map(check_archive)));
@@ -122,14 +129,15 @@ impl Sampler {
         Ok(archives.iter().zip(results).map(record_result).collect())
     }
 
-    /// Returns the first of `blocks` that was skipped after [`SAMPLE_DURATION`].
+    /// Returns the first of `blocks` that was skipped after `duration`.
     async fn check_blocks(
         &self,
         archive: &ArchiveEntry,
         blocks: Vec<&SampledBlock>,
+        duration: Duration,
     ) -> Result<Option<Height>, Failure> {
         let mut height = None;
-        let check = self.connector.check_archive(archive, &blocks, &mut height);
+        let check = self.connector.check_archive(archive, &blocks, duration, &mut height);
         let result = tokio::select! {
             result = timeout(SAMPLE_TIMEOUT, check) => result
                 .unwrap_or_else(|_| Err(format!("no answer within {SAMPLE_TIMEOUT:?}").into())),
@@ -181,6 +189,7 @@ impl Connector {
         &self,
         archive: &ArchiveEntry,
         blocks: &[&SampledBlock],
+        duration: Duration,
         current_height: &mut Option<Height>,
     ) -> Result<Option<Height>, Box<dyn Error>> {
         let tls = self.tls_ca_file.as_deref().map(ClientTls::load_roots).transpose()?;
@@ -194,7 +203,7 @@ impl Connector {
         if !matches!(reply, Reply::ArchiveStatus(status) if Some(status.store_id) == store_id) {
             return Err("the address does not serve the confirmed store".into());
         }
-        let deadline = Instant::now() + SAMPLE_DURATION;
+        let deadline = Instant::now() + duration;
         let mut blocks = blocks.iter();
         for block in blocks.by_ref() {
             let height = *current_height.insert(block.header.height);
