@@ -149,6 +149,10 @@ impl Link {
         self.controller.lock().is_lossy(now)
     }
 
+    pub fn has_severe_loss(&self) -> bool {
+        self.sessions.current.is_some() && self.controller.lock().has_severe_loss()
+    }
+
     pub fn has_black_hole(&self) -> bool {
         self.controller.lock().black_hole.is_detected()
     }
@@ -344,8 +348,7 @@ impl Link {
             max_datagram_bytes: self.max_datagram_bytes,
             round_trip: controller.get_base_round_trip(),
             queue_delay: control_delay.max(datagram_delay).max(urgent_delay)
-                + controller.get_queue_delay()
-                + controller.get_retransmission_delay(),
+                + controller.get_queue_delay(),
             bulk_queue_delay,
             queued_bytes: queue_sizes.iter().sum(),
             has_overflow: controller.is_saturated(now),

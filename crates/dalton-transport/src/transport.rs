@@ -323,7 +323,14 @@ impl Transport {
 
     /// Returns the status of each peer that has a session.
     pub fn list_link_statuses(&self, now: Instant) -> Vec<LinkStatus> {
-        self.peers.iter().flatten().filter_map(|peer| peer.link.as_ref()?.get_status(now)).collect()
+        let links = self.peers.iter().flatten().filter_map(|peer| peer.link.as_ref());
+        let mut statuses: Vec<_> = links.clone().filter_map(|link| link.get_status(now)).collect();
+        // Any large frame then waits for a retransmission, as it would in a queue. A few such links
+        // delay no quorum.
+        if 2 * links.filter(|link| link.has_severe_loss()).count() > statuses.len() {
+            statuses.iter_mut().for_each(|status| status.queue_delay += status.round_trip);
+        }
+        statuses
     }
 
     /// Returns the peers whose probes lately showed another release, chain, index or key.

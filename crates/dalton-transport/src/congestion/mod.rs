@@ -75,7 +75,7 @@ const MIN_QUEUE_DURATION: Duration = Duration::from_millis(100);
 const HALVING_INTERVAL: Duration = Duration::from_secs(1);
 const HEAVY_LOSS_FRACTION: f64 = 0.15;
 /// From this loss on, the copies of a proposal no longer fit the window.
-const SEVERE_LOSS_FRACTION: f64 = 0.35;
+const SEVERE_LOSS_FRACTION: f64 = 0.42;
 const LIGHT_LOSS_FRACTION: f64 = 0.02;
 /// A mean loss from which bursts are suspected of overflowing a short queue.
 const BURST_LOSS_FRACTION: f64 = 0.03;
@@ -184,12 +184,10 @@ impl CongestionController {
         self.round_trip.smoothed.max(self.raw_round_trip).saturating_sub(self.round_trip.base)
     }
 
-    /// Under severe loss any large frame waits for a retransmission, as it would in a queue. The mean
-    /// excludes a short burst, and a queue that overflows has its own delay.
-    pub fn get_retransmission_delay(&self) -> Duration {
-        let is_severe = self.delivery.get_mean_loss_fraction() > SEVERE_LOSS_FRACTION
-            && !self.is_saturated(self.acked_until);
-        self.round_trip.base * u32::from(is_severe)
+    /// The mean excludes a short burst, and a queue that overflows has its own delay.
+    pub fn has_severe_loss(&self) -> bool {
+        self.delivery.get_mean_loss_fraction() > SEVERE_LOSS_FRACTION
+            && !self.is_saturated(self.acked_until)
     }
 
     pub fn has_too_many_unacked_packets(&self, now: Instant) -> bool {
