@@ -45,12 +45,14 @@ Longest pause in ms, and the seeds over 2 s:
 **A wrong step.** Copies that ignored the window paused 64 validators for 16 s. By the code, the leader's copies then fill the window and the pacer ahead of its proposals.
 
 **With 64 validators** those three still left a pause of 14.8 s, with 40 view changes. A view's start and its backlog of proposals exceed the copies' budget, so each new leader missed its first deadline, and timeouts grow only after 22 of them.
-While most of its links lose over 42%, each link of a validator now reports one round trip as queueing, so the validators use the timeouts of an overload. The longest pause is then 957 ms with one view change.
+While most of its links lose over 42%, each link of a validator now reports one round trip as queueing, so the validators use the timeouts of an overload. The longest pause is then 978 ms with one view change.
 
 A first version judged each link alone, from 35% on. It raised the p99 of `censorship-with-lossy-voters.toml` with 64 validators from 3.2 to 4.2 s, in one seed.
 
 **Cost.** None without loss. Under such loss a failed leader is replaced as slowly as in an overload, and flow control admits less. A link with bursts sends its `Control` bytes six times for 30 s, unless a queue has overflowed. Under heavy loss the number of copies is bounded as before, so a policer still cannot sustain the loss
 unless it passes less than 3.2 times the originals. The window no longer ends that earlier for a link that carries over 16 KB/s of `Control`, as a leader's does with 64 validators.
+
+**Still open.** With 50 ms blocks, 6 of 10 seeds pause for 2 to 3.9 s, and 5 of 10 without the last rule. That is not traced, and the variant keeps its old mark and bound.
 
 **Tests.** The two scenarios, `loss_of_half_the_packets_pauses_commits_in_no_seed`, `only_severe_loss_counts_as_a_queue`, `later_copies_outlast_a_burst_of_loss` and `copies_carry_light_streams_through_loss_of_half_the_packets`.
 `copies_of_a_light_control_load_fit_a_slow_link_under_heavy_loss` bounds the copies.
