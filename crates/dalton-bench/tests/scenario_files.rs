@@ -56,6 +56,9 @@ const OPTIONAL_ATTACK_NAMES: [&str; 5] = [
     "omitted_bid_count",
     "future_vote_count",
 ];
+/// Tests, each with an attack that occurs in only some of its seeds.
+const INTERMITTENT_ATTACKS: [(&str, &str); 1] =
+    [("short_blocks::chaos-successive-fetch-timeouts", "false_cutoff_report_count")];
 
 fn list_scenarios(directory: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -79,10 +82,16 @@ fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), Stri
 }
 
 /// A variant must not pass because an attack or an outage of the file as written did not occur.
-fn check_faults_occurred(original: &Report, variant: &Report) -> Result<(), String> {
+fn check_faults_occurred(
+    test_name: &str,
+    original: &Report,
+    variant: &Report,
+) -> Result<(), String> {
     let attacks = serde_json::to_value(AttackFigures::default()).unwrap();
     let attack_names = attacks.as_object().unwrap().keys().map(String::as_str);
-    let attack_names = attack_names.filter(|name| !OPTIONAL_ATTACK_NAMES.contains(name));
+    let attack_names = attack_names.filter(|name| {
+        !OPTIONAL_ATTACK_NAMES.contains(name) && !INTERMITTENT_ATTACKS.contains(&(test_name, name))
+    });
     let figures = [original, variant].map(|report| serde_json::to_value(report).unwrap());
     for name in attack_names.chain(["injected_fault_count", "quorum_required_judged_count"]) {
         if figures.each_ref().map(|it| it[name].as_u64() > Some(0)) == [true, false] {
@@ -99,10 +108,10 @@ fn simulate_scenario(scenario: &Scenario) -> Result<Report, Failed> {
     Ok(pool.install(|| simulate(plan, &mut |_, _, _| {})))
 }
 
-fn check_scenario(original: &Scenario, scenario: &Scenario) -> Result<(), Failed> {
+fn check_scenario(test_name: &str, original: &Scenario, scenario: &Scenario) -> Result<(), Failed> {
     let report = simulate_scenario(scenario)?;
     if scenario != original {
-        check_faults_occurred(&simulate_scenario(original)?, &report)?;
+        check_faults_occurred(test_name, &simulate_scenario(original)?, &report)?;
     }
     check_failure_bounds(scenario, &report).map_err(|error| format!("{error}\n{report}"))?;
     let intermittent = &list_failed_checks(&report) & &scenario.intermittent_failures;
@@ -111,7 +120,9 @@ fn check_scenario(original: &Scenario, scenario: &Scenario) -> Result<(), Failed
 
 fn create_trial(group: &str, path: PathBuf, read_file: fn(&Path) -> Scenario) -> Trial {
     let name = format!("{group}::{}", path.file_stem().unwrap().display());
-    Trial::test(name, move || check_scenario(&read_scenario(&path), &read_file(&path)))
+    Trial::test(name.clone(), move || {
+        check_scenario(&name, &read_scenario(&path), &read_file(&path))
+    })
 }
 
 fn is_slow_when_resized(path: &Path, scenario: &Scenario) -> bool {
