@@ -52,6 +52,8 @@ A first version judged each link alone, from 35% on. It raised the p99 of `censo
 **Cost.** None without loss. Under such loss a failed leader is replaced as slowly as in an overload, and flow control admits less. A link with bursts sends its `Control` bytes six times for 30 s, unless a queue has overflowed. Under heavy loss the number of copies is bounded as before, so a policer still cannot sustain the loss
 unless it passes less than 3.2 times the originals. The window no longer ends that earlier for a link that carries over 16 KB/s of `Control`, as a leader's does with 64 validators.
 
+**A regression.** Overflows of a shared uplink looked like bursts, and the copies raised its drops from 7 to 32% in `network-uplink-limit.toml` with 64 validators. A burst behind a queue no longer counts.
+
 **Still open.** With 50 ms blocks, 6 of 10 seeds pause for 2 to 3.9 s, and 5 of 10 without the last rule. That is not traced, and the variant keeps its old mark and bound.
 
 **Tests.** The two scenarios, `loss_of_half_the_packets_pauses_commits_in_no_seed`, `only_severe_loss_counts_as_a_queue`, `later_copies_outlast_a_burst_of_loss` and `copies_carry_light_streams_through_loss_of_half_the_packets`.

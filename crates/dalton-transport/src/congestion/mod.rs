@@ -217,8 +217,11 @@ impl CongestionController {
         CopySchedule { count, interval: MAX_COPY_DELAY.max(self.round_trip.base / count as u32) }
     }
 
+    /// Behind a queue the burst is an overflow, which other links may have caused.
     pub fn record_loss_burst(&mut self, now: Instant) {
-        self.last_loss_burst_at = Some(now);
+        if self.queue_since.is_none() {
+            self.last_loss_burst_at = Some(now);
+        }
     }
 
     /// Returns when the last acknowledged packet was sent, if the path has bursts of loss and later
