@@ -24,7 +24,7 @@ impl<A: Application> Replica<A> {
         let Self { env, chain, .. } = self;
         let is_final = |&cutoff_ms: &Timestamp| {
             cutoff_ms.subtract_ms(CUTOFF_GUARD_MS) > env.now.to_timestamp()
-                && chain.application.is_cutoff_final(cutoff_ms)
+                && self.are_cutoffs_final_until(cutoff_ms)
         };
         !env.is_quorum_reachable
             && env.can_use_bid_slots()
@@ -76,6 +76,19 @@ impl<A: Application> Replica<A> {
         self.env.can_use_bid_slots().then(|| cutoff_ms.subtract_ms(CUTOFF_GUARD_MS))
     }
 
+    /// Returns whether the pending cutoffs up to `last_ms` are all final. A block that is dated within an
+    /// outage would start the extension of an earlier auction, which nobody could then use.
+    fn are_cutoffs_final_until(&self, last_ms: Timestamp) -> bool {
+        let application = &self.chain.application;
+        let first_ms = application.find_next_cutoff(self.chain.tree.committed_header.time_ms);
+        std::iter::successors(first_ms, |&cutoff_ms| application.find_next_cutoff(cutoff_ms))
+            .take_while(|&cutoff_ms| cutoff_ms <= last_ms)
+            .enumerate()
+            .all(|(index, cutoff_ms)| {
+                index < MAX_CUTOFF_CERTIFICATES_PER_BLOCK && application.is_cutoff_final(cutoff_ms)
+            })
+    }
+
     /// Casts a cutoff vote, but no time vote, if `reading` is at such a close and a bid needs the vote.
     pub(super) fn cast_outage_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         let timestamp_ms = reading.to_timestamp();
@@ -109,20 +122,23 @@ impl<A: Application> Replica<A> {
 
     fn needs_outage_vote(&self, batches: &[BatchId], cutoff_ms: Timestamp) -> bool {
         let application = &self.chain.application;
-        if self.uncommitted_cutoffs.contains(&cutoff_ms) {
-            return (batches.iter())
-                .flat_map(|id| self.batches.list_transactions(application.get_context(), id))
-                .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())
-                .any(|auction| application.find_auction_cutoff(&auction).is_none());
-        }
-        let list_hashes = |ids: &mut dyn Iterator<Item = &BatchId>| -> BTreeSet<Digest> {
-            let bids =
-                list_unextendable_bids(application, &self.batches, ids, cutoff_ms..=cutoff_ms);
+        let list_hashes = |ids: &mut dyn Iterator<Item = &BatchId>, last_ms| -> BTreeSet<Digest> {
+            let bids = list_unextendable_bids(application, &self.batches, ids, cutoff_ms..=last_ms);
             bids.into_iter().map(|(_, bid)| bid.hash_with_signatures()).collect()
         };
-        let bids = list_hashes(&mut batches.iter());
-        // A bid whose batch has expired can count only in a pinned close, which needs a missed one.
-        !bids.is_empty()
-            && bids.is_superset(&list_hashes(&mut self.time_voter.iter_listed_batches()))
+        let has_bid = match self.uncommitted_cutoffs.contains(&cutoff_ms) {
+            true => (batches.iter())
+                .flat_map(|id| self.batches.list_transactions(application.get_context(), id))
+                .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())
+                .any(|auction| application.find_auction_cutoff(&auction).is_none()),
+            false => !list_hashes(&mut batches.iter(), cutoff_ms).is_empty(),
+        };
+        // A bid whose batch has expired can count only in a pinned close. That needs the next close
+        // missed, also if the bid is for a later cutoff.
+        let last_ms = Timestamp(u64::MAX);
+        has_bid
+            && self.are_cutoffs_final_until(cutoff_ms)
+            && list_hashes(&mut batches.iter(), last_ms)
+                .is_superset(&list_hashes(&mut self.time_voter.iter_listed_batches(), last_ms))
     }
 }
