@@ -34,6 +34,8 @@ Counting each validator's bytes per message type and half second showed four. Th
 
 The last row took 32 validators on 6 Mbit/s from 1.9 to 2.9 s in three seeds to 0.7 s in one. They had paused for 4 s and committed nothing.
 
+At first an overflow of most links counted as saturation at any packet size. With 64 validators and one seed, that raised the p99 of `network-uplink-limit` from 2.5 to 4.9 s. It now counts only with packets of over 1,500 bytes.
+
 The other two scenarios with 64 validators, on 20 Mbit/s:
 
 | Scenario | Longest gap, before and after | Still open |

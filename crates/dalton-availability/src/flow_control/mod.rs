@@ -62,6 +62,8 @@ const BACKLOG_ALLOWANCE: Duration = Duration::from_millis(400);
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(5);
 /// The delay that a stall of the peers causes ends sooner than this.
 const MIN_BLOCKING_DELAY_DURATION: Duration = Duration::from_millis(250);
+/// A pair of rate probes can share a larger packet.
+const MAX_PROBED_PACKET_BYTES: usize = 1500;
 const LOW_RATE_MEMORY: Duration = Duration::from_secs(30);
 
 /// A point in the sequence of all bytes that this process has sent.
@@ -155,9 +157,14 @@ impl FlowController {
         has_slow_probes || now < self.low_rate_until
     }
 
-    /// Saturates the window if the links to a majority overflow. With many validators that takes no chunk.
+    /// Saturates the window if the links to a majority overflow, and have packets too large for rate probes.
+    /// With many validators that takes no chunk.
     pub fn detect_overflow(&mut self, env: &Environment) {
-        let has_overflow = |peer| self.links.get(&peer).is_some_and(|link| link.has_overflow);
+        let has_overflow = |peer| {
+            (self.links.get(&peer)).is_some_and(|it| {
+                it.has_overflow && it.max_datagram_bytes > MAX_PROBED_PACKET_BYTES
+            })
+        };
         if find_majority_value(env, has_overflow) == Some(true) {
             self.window.record_saturation(env.now.monotonic);
         }
