@@ -32,5 +32,18 @@ A second comparison, by the same method, ran 8fb49bf3, which has the changes to 
 
 The bids' p99 was higher in each pair, by 8 to 91 ms, although the ranges overlap. It missed its bound of 700 ms in all three runs, against one. The pacing of bids is the likely cause; the fixes were not timed one by one.
 
+A third comparison ran 55bca27a, which has the fixes of stalls, the second set of changes to the sending of bids and the larger log frames. Other guests took CPU time from the host, less in each later run:
+
+| Figure, in the order of the runs | 0.5.0 | 55bca27a |
+| --- | --- | --- |
+| Time that the cores waited for the host, s | 300; 152; 0 | 213; 56; 1 |
+| Reference load, p99, ms | 2,327; 573; 563 | 993; 674; 554 |
+| Its cores per validator | 0.80; 0.66; 0.59 | 0.70; 0.66; 0.63 |
+| Peak, bids' p99, ms | 602; 748; 662 | 725; 652; 663 |
+| Its missed bids | 0; 0; 0 | 0; 0; 0 |
+| Its p99 of all transactions, ms | 3,914; 3,802; 2,274 | 3,912; 2,266; 2,899 |
+
+No difference exceeds that noise, and only the last pair is undisturbed. In it the reference load took 7% more CPU time. With 16 validators and the data in memory, the runs show neither the probes of 24 or more validators nor the cost of the log frames on a disk.
+
 The load generator uses neither TLS nor private reads, and the runs have no archive. So they do not show what the turns cost a TLS handshake, nor the cost of the lookups before pruning.
 Each bug's file has its costs in availability and formats.
