@@ -328,6 +328,8 @@ async fn a_check_from_before_a_block_became_prunable_does_not_permit_its_pruning
     let expiry_ms = archives.iter().find_map(|archive| archive.confirmation).unwrap().expiry_ms;
 
     fixture.start_archive(1);
+    // The confirmation lasts up to as long as the timeout of `wait_for_status`.
+    tokio::time::sleep(Duration::from_millis(expiry_ms.get_ms_since(get_unix_time_ms()))).await;
     let height = fixture.get_first_old_height();
     let status = fixture.cluster.wait_for_status(0, |status| {
         status.history_start > height || status.committed_time_ms >= expiry_ms
