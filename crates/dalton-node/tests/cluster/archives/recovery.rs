@@ -9,6 +9,14 @@ use super::*;
 
 const MAX_WINDOW_MS: u64 = 600_000;
 
+/// Windows end at multiples of their length. Returns when the current one has over 30 s left.
+async fn wait_for_lasting_window() {
+    let remaining_ms = MAX_WINDOW_MS - get_unix_time_ms().0 % MAX_WINDOW_MS;
+    if remaining_ms <= 30_000 {
+        tokio::time::sleep(Duration::from_millis(remaining_ms + 2000)).await;
+    }
+}
+
 impl Fixture {
     fn get_store(&self) -> dalton_archive::Store {
         self.archives[0].config.store.open_store(self.directory.path()).unwrap()
@@ -38,6 +46,7 @@ impl Fixture {
     /// Leaves every validator stopped below the height that `get_height` reads from the archive node.
     /// Returns the archive node's followed height.
     async fn lose_latest_blocks(&mut self, get_height: fn(&ArchiveStatus) -> Height) -> Height {
+        wait_for_lasting_window().await;
         self.start_archive(0);
         self.cluster.wait_for_status(0, |status| status.epoch.0 > 0).await;
         self.cluster.stop_node(0);
