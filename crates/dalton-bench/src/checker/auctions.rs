@@ -226,7 +226,9 @@ impl AuctionChecker {
             let awaits_new_key = auction.creation_result
                 == Some(TransactionResult::SealingKeyUnavailable)
                 && self.update_times.iter().any(is_recent);
-            let is_halted = auction.creation_result == Some(TransactionResult::MarketHalted);
+            // Only the load of `[operations]` halts the market.
+            let is_halted = auction.creation_result == Some(TransactionResult::MarketHalted)
+                && context.plan.scenario.operations.is_some();
             (auction.is_created() && cutoff.get_ms_since(creation.end) >= MIN_CREATION_LEAD_MS)
                 || (!awaits_new_key && !is_halted && timeline.find_effects(creation).is_empty())
         });

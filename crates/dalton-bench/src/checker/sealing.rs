@@ -36,6 +36,7 @@ impl SealingChecker {
     }
 
     pub(super) fn finish(&self, context: &mut Context, end: ReferenceTime) {
+        let has_operations = context.plan.scenario.operations.is_some();
         let (figures, failures) = (&mut context.report.sealing, &mut context.report.failures);
         for (id, (auction, at)) in &self.auctions {
             *figures.extension_count.get_or_insert(0) += u64::from(auction.extension_count);
@@ -52,9 +53,9 @@ impl SealingChecker {
                 AuctionPhase::Voided {
                     reason: VoidReason::Cancelled | VoidReason::AuctioneerInArrears,
                     ..
-                } => {}
+                } if has_operations => {}
                 AuctionPhase::Voided { reason: VoidReason::MissedCutoffClose, .. }
-                    if auction.terms.outage_rule == OutageRule::Void => {}
+                    if has_operations && auction.terms.outage_rule == OutageRule::Void => {}
                 AuctionPhase::Closed | AuctionPhase::Opening
                     if end.get_ms_since(*at) < OPENING_TIMEOUT_MS => {}
                 phase => failures.push(format!("sealed auction {id} has no result: {phase:?}")),

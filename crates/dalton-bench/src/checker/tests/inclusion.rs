@@ -154,6 +154,18 @@ fn only_a_configuration_update_excuses_a_missing_sealing_key() {
 }
 
 #[test]
+fn halted_market_excuses_a_failed_creation_only_with_operations() {
+    let mut history = History::new();
+    history.scenario += "\n[[auctions]]\ncutoff_s = 4.825";
+    history.certify(Purpose::Announcement { auction: 1 }, 2100, TransactionResult::MarketHalted);
+    history.commit_until(4500);
+    history.certify(Purpose::Bid { auction: 1 }, 4400, TransactionResult::UnknownAuction);
+    history.assert_violations(VIOLATED);
+    history.scenario += OPERATIONS_TABLE;
+    history.assert_violations(&[]);
+}
+
+#[test]
 fn key_generation_has_5_s_with_a_connected_quorum() {
     for (restart_ms, expected) in [(5800, VIOLATED), (6000, &[])] {
         let mut history = History::new();

@@ -20,6 +20,7 @@ use crate::scenario::{Direction, Scenario};
 
 /// The cutoff's close, at 4,500 ms, is a regular one too.
 const SCENARIO: &str = "duration_s = 30\n[[auctions]]\ncutoff_s = 4.525";
+const OPERATIONS_TABLE: &str = "\n[operations]\ntx_per_s = 1\nupdate_interval_s = 1000";
 const CUTOFF_MS: u64 = 4525;
 const INTERVAL_MS: u64 = 150;
 const COMMIT_LAG_MS: u64 = 100;

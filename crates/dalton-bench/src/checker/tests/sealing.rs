@@ -2,7 +2,8 @@
 
 use dalton_types::testing::create_auction_terms;
 use dalton_types::{
-    AuctionId, AuctionPhase, AuctionSummary, PublicKey, SealedAuction, SealingKey, VoidReason,
+    AuctionId, AuctionPhase, AuctionSummary, OutageRule, PublicKey, SealedAuction, SealingKey,
+    VoidReason,
 };
 
 use super::*;
@@ -58,4 +59,26 @@ fn auction_that_is_not_opened_fails_the_run() {
     let phase = AuctionPhase::Voided { height: Height(9), time_ms: GENESIS_TIME_MS, reason };
     history.observe(1500, 0, create_auction(9, phase));
     assert!(history.create_report().failures[0].contains("has no result"));
+}
+
+#[test]
+fn voided_auction_passes_only_with_operations_that_can_cause_it() {
+    for (reason, outage_rule, is_caused_by_operations) in [
+        (VoidReason::Cancelled, OutageRule::Close, true),
+        (VoidReason::AuctioneerInArrears, OutageRule::Close, true),
+        (VoidReason::MissedCutoffClose, OutageRule::Void, true),
+        (VoidReason::MissedCutoffClose, OutageRule::Close, false),
+        (VoidReason::OpeningTimeout, OutageRule::Void, false),
+    ] {
+        let phase = AuctionPhase::Voided { height: Height(9), time_ms: GENESIS_TIME_MS, reason };
+        let mut auction = create_auction_state(9, phase);
+        auction.terms.outage_rule = outage_rule;
+        let mut history = History::new();
+        history.observe(1500, 0, Observation::SealedAuction(Box::new(auction)));
+        let failures = history.create_report().failures;
+        assert!(failures.iter().any(|it| it.contains("has no result")), "{reason:?}: {failures:?}");
+        history.scenario += OPERATIONS_TABLE;
+        let report = history.create_report();
+        assert_eq!(report.is_success(), is_caused_by_operations, "{reason:?}: {report}");
+    }
 }
