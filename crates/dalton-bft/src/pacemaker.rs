@@ -412,6 +412,29 @@ mod tests {
         assert!(!is_leader_kept(1000, true), "the slow leader keeps its view");
     }
 
+    /// Returns the age of the next close at the deadline that a leader misses, if it commits one block
+    /// of 150 ms per second.
+    fn find_slow_leader_lag(is_overloaded: bool) -> Duration {
+        let mut pacemaker = Pacemaker::new(get_time(0));
+        pacemaker.set_overload(is_overloaded);
+        let find_lag = |block: u64| {
+            let (now, closed_at) = (get_time(block * 1000), get_time(block * 150));
+            let deadline = pacemaker.find_commit_deadline(closed_at);
+            pacemaker.handle_commit(now, closed_at, Duration::from_millis(150));
+            (now > deadline).then(|| deadline.get_duration_since(closed_at))
+        };
+        (1..60).find_map(find_lag).unwrap()
+    }
+
+    #[test]
+    #[should_panic(expected = "the slow leader is kept")]
+    fn known_issue_an_overload_keeps_a_leader_that_is_seconds_behind() {
+        assert!(find_slow_leader_lag(false) <= Duration::from_secs(2));
+        let lag = find_slow_leader_lag(true);
+        assert!(lag <= Duration::from_secs(5), "the lag is {lag:?}, which exceeds 5 s");
+        assert!(lag <= Duration::from_secs(2), "the slow leader is kept until its lag is {lag:?}");
+    }
+
     #[test]
     fn a_leader_without_a_proposal_is_overdue_one_round_trip_and_the_voting_time_earlier() {
         let mut pacemaker = Pacemaker::new(get_time(0));

@@ -126,30 +126,48 @@ fn a_block_applies_one_update_and_verifies_a_bounded_number() {
     assert_eq!(fixture.ledger.get_context().epoch, Epoch(1));
 }
 
+/// Registers the operators 10 to 30. In one block, each of `other_senders` then submits an invalid
+/// update, and `sender` a valid one, whose result is returned.
+fn commit_update_after_attempts(
+    rules_version: RulesVersion,
+    other_senders: impl Iterator<Item = usize>,
+    sender: usize,
+) -> TransactionResult {
+    let mut fixture = Fixture::new();
+    fixture.rules_version = rules_version;
+    let roles = Roles { operator: true, ..Roles::NONE };
+    let registrations =
+        (10..31).map(|key| Operation::RegisterAccount { public_key: get_key(key), roles });
+    fixture.commit_operations(fixture.get_time_after(1), 0, registrations);
+    let [valid, invalid] = [&[0, 1, 2, 3, 4][..], &[0]]
+        .map(|signers| fixture.create_update(&[create_restake(0, 2)], signers));
+    let time_ms = fixture.get_time_after(1);
+    let attempts = other_senders.map(|key| (key, invalid.clone())).chain([(sender, valid)]);
+    let transactions = Vec::from_iter(attempts.map(|(key, operation)| {
+        fixture.create_transaction(get_key(key), time_ms.add_ms(1000), operation)
+    }));
+    let results = fixture.commit_transactions(time_ms, &transactions);
+    let verified = results.iter().filter(|&&result| result != Some(LimitExceeded));
+    assert!(verified.count() <= 2 * MAX_UPDATE_ATTEMPTS_PER_BLOCK as usize);
+    results.last().unwrap().unwrap()
+}
+
 #[test]
 fn an_operator_and_those_that_it_registers_do_not_use_up_the_attempt_of_an_older_one() {
     for (rules_version, expected) in
         [(RulesVersion::V4, LimitExceeded), (RulesVersion::V5, Applied)]
     {
-        let mut fixture = Fixture::new();
-        fixture.rules_version = rules_version;
-        let roles = Roles { operator: true, ..Roles::NONE };
-        let registrations =
-            (10..31).map(|key| Operation::RegisterAccount { public_key: get_key(key), roles });
-        fixture.commit_operations(fixture.get_time_after(1), 0, registrations);
-        let [valid, invalid] = [&[0, 1, 2, 3, 4][..], &[0]]
-            .map(|signers| fixture.create_update(&[create_restake(0, 2)], signers));
-        let time_ms = fixture.get_time_after(1);
-        let senders = [0; 10].into_iter().chain(11..31);
-        let attempts = senders.map(|key| (key, invalid.clone())).chain([(10, valid)]);
-        let transactions = Vec::from_iter(attempts.map(|(key, operation)| {
-            fixture.create_transaction(get_key(key), time_ms.add_ms(1000), operation)
-        }));
-        let results = fixture.commit_transactions(time_ms, &transactions);
-        assert_eq!(results.last(), Some(&Some(expected)));
-        let verified = results.iter().filter(|&&result| result != Some(LimitExceeded));
-        assert!(verified.count() <= 2 * MAX_UPDATE_ATTEMPTS_PER_BLOCK as usize);
+        let other_senders = [0; 10].into_iter().chain(11..31);
+        assert_eq!(commit_update_after_attempts(rules_version, other_senders, 10), expected);
     }
+}
+
+#[test]
+#[should_panic(expected = "the valid update's result is LimitExceeded")]
+fn known_issue_four_older_operators_use_up_the_attempt_of_a_newer_one() {
+    let other_senders = (10..14).chain(10..14);
+    let result = commit_update_after_attempts(RulesVersion::CURRENT, other_senders, 14);
+    assert!(result == Applied, "the valid update's result is {result:?}");
 }
 
 #[test]

@@ -364,3 +364,17 @@ fn a_second_list_for_the_same_reading_does_not_replace_the_first() {
         .map(|(voter, batch_count)| sign_vote(&chain, voter, 0..1, batch_count));
     assert_eq!(select_votes(&chain, &votes, false), Some(TimeVoteSet::pack(&votes[..3])));
 }
+
+/// The leader has prefetched the batches of the first list, so each replacement costs it a fetch.
+#[test]
+#[should_panic(expected = "the second list has replaced the first")]
+fn known_issue_a_second_list_with_another_reading_replaces_the_first() {
+    let chain = TestChain::new(&[1; 4], 1);
+    let mut votes = [(0, 1), (1, 1), (2, 1), (2, 2)]
+        .map(|(voter, batch_count)| sign_vote(&chain, voter, 0..1, batch_count));
+    let TimeVote { reading, batches, .. } = votes[3].clone();
+    let reading = TimeReading { timestamp_ms: reading.timestamp_ms.add_ms(1), ..reading };
+    votes[3] = TimeVote::sign(&chain.context, &chain.validator_keys[2], reading, batches);
+    let selection = select_votes(&chain, &votes, false).unwrap();
+    assert!(selection == TimeVoteSet::pack(&votes[..3]), "the second list has replaced the first");
+}

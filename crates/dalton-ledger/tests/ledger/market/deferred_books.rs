@@ -1,10 +1,13 @@
 //! The budget of closing. A deferred book gives its bidders the limits that they had at the cutoff.
 
+use std::time::Duration;
+
 use dalton_ledger::{
     CLOSED_BIDDERS_PER_BLOCK, MIN_OPENING_TIMEOUT_BLOCKS, SETTLED_BIDDERS_PER_BLOCK,
 };
 use dalton_types::TransactionResult::*;
 use dalton_types::*;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::funds::queue_excessive_bid;
 use super::harness::*;
@@ -279,4 +282,39 @@ fn one_block_fixes_the_limits_of_a_bounded_number_of_bidders() {
         }
         assert_eq!(harness.list_settlements(id).len(), SETTLED_BIDDERS_PER_BLOCK);
     }
+}
+
+#[test]
+#[ignore = "takes half a minute, and its CPU time depends on the machine"]
+#[should_panic(expected = "the block that ranks the bids takes")]
+fn known_issue_one_block_ranks_a_million_bids() {
+    let mut harness = Harness::with_snapshot_interval(1 << 16);
+    let mut terms = harness.create_terms();
+    (terms.clearing.lot_cents, terms.clearing.max_bids_per_bidder) = (1, 100);
+    terms.clearing.cutoff_ms.0 += 60_000;
+    let id = harness.create_auction(terms);
+    let bidders = harness.register_accounts(10_000, Roles::default());
+    harness.commit_unrecorded(1, bidders.clone().map(|bidder| create_transfer(bidder, 100)));
+    for bidder in bidders {
+        let bids = Vec::from_iter((0..100).map(|bid_id| {
+            let rate_ppm = Some(50 * ((bidder as i32 + 7 * bid_id as i32) % 200));
+            harness.seal_bid(id, bidder, (bid_id, 0), BidContent { amount_cents: 1, rate_ppm })
+        }));
+        assert_eq!(harness.commit_unrecorded(bidder, bids), [BidInTime; 100]);
+    }
+    harness.close_auction(id);
+    harness.queue_opening_key(id);
+    harness.commit_after(1);
+    (0..2).for_each(|validator| harness.queue_key_reports(validator));
+    harness.commit_after(1);
+    let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let commit_block = |_| {
+        let block = harness.fixture.create_child(harness.fixture.get_time_after(1), &[]);
+        let started_at = read_cpu_time();
+        let output = block.commit_to(&mut harness.fixture.ledger);
+        // The first events are those of the settlement.
+        output.events.is_some().then(|| read_cpu_time() - started_at)
+    };
+    let duration = (0..1000).find_map(commit_block).unwrap();
+    assert!(duration.as_millis() <= 100, "the block that ranks the bids takes {duration:?}");
 }

@@ -142,19 +142,42 @@ fn commit_proofs(fixture: &mut Fixture, proven_ms: i16) {
     });
 }
 
+/// After 3 hours without its attestation, validator 3 is 2 s off in `skewed_count` of every `period` reports.
+fn is_intermittent_skew_penalized(period: u32, skewed_count: u32) -> bool {
+    let mut fixture = Fixture::with_stakes(&[1; 4]);
+    (0..3600).for_each(|_| fixture.commit_accusations(3, 0));
+    (0..10_000).any(|round| {
+        commit_proofs(&mut fixture, if round % period < skewed_count { 2000 } else { 0 });
+        fixture.list_penalized() == [3]
+    })
+}
+
 #[test]
 fn intermittent_skew_is_penalized_despite_a_grown_skew_limit() {
-    for (period, skewed_count, is_expected) in
-        [(15, 14, true), (3, 2, true), (10, 1, true), (1000, 9, false)]
-    {
-        let mut fixture = Fixture::with_stakes(&[1; 4]);
-        (0..3600).for_each(|_| fixture.commit_accusations(3, 0));
-        let is_penalized = (0..10_000).any(|round| {
-            commit_proofs(&mut fixture, if round % period < skewed_count { 2000 } else { 0 });
-            fixture.list_penalized() == [3]
-        });
-        assert_eq!(is_penalized, is_expected, "{skewed_count} of {period} reports");
+    for (period, skewed_count) in [(15, 14), (3, 2), (10, 1)] {
+        let is_penalized = is_intermittent_skew_penalized(period, skewed_count);
+        assert!(is_penalized, "{skewed_count} of {period} reports");
     }
+}
+
+#[test]
+#[should_panic(expected = "is not penalized")]
+fn known_issue_skew_in_under_1_percent_of_the_reports_is_not_penalized() {
+    assert!(is_intermittent_skew_penalized(1000, 9), "skew in 9 of 1000 reports is not penalized");
+}
+
+#[test]
+#[should_panic(expected = "is not penalized")]
+fn known_issue_skew_is_not_penalized_without_a_quorum_of_attesters() {
+    let mut fixture = Fixture::with_stakes(&[1; 4]);
+    (0..3600).for_each(|_| fixture.commit_accusations(2, 0));
+    for _ in 0..200 {
+        fixture.commit_reports(0..3, |reporter, report| {
+            report.skews[3].proven_ms = 2000;
+            report.skews[reporter].proven_ms = (reporter < 2).into();
+        });
+    }
+    assert!(fixture.list_penalized() == [3], "a skew of 2 s for 10 minutes is not penalized");
 }
 
 /// The validator loses each correction, as in a restart loop. Proofs outlast its signing by 21 s.
