@@ -61,7 +61,7 @@ The last three expected a `missed` close, and now expect that every validator is
 
 **Two regressions,** which an independent model tester found on processes with two cutoffs in one outage. The first cutoff's block passed the pinned closes with a bid for the second.
 And a final cutoff's block started the extension of an earlier auction during the outage, which left its bidders 1.5 of 30 s. Validators now abstain in both cases, as they did before:
-`bid-after-quorum-loss-later-cutoff.toml` and `bid-after-quorum-loss-earlier-extension.toml`. Validators with `S - 2f` stake that never received the expired batch can still vote.
+`bid-after-quorum-loss-later-cutoff.toml` and `bid-after-quorum-loss-earlier-extension.toml`. The first abstention made other bids late, and [has since been removed](bug-votes-without-quorum-leave-gaps.md).
 
 **Cost.** The running validators date the cutoff's block, so it is [before the median reading](bug-minority-dates-blocks.md) if the others are a majority: by 325 ms in the first scenario. An accepted bid matters more.
 

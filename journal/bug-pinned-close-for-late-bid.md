@@ -10,5 +10,7 @@ That needs a cutoff on a regular close, a bid in its last 25 ms, and an outage f
 **Test.** `late-bid-at-pinned-close.toml` had a block 2.2 s off in each of three seeds, and now has none but the one that counts a bid.
 
 **Still open.** The leader does not execute the bids, so one that fails for another reason, such as a stale version, still gets its block.
+`failing-bid-at-pinned-close.toml` shows that with an expired bid, and is expected to fail. A filter for expiry would close only that case. The others need an execution of each candidate block before its proposal,
+which the proposer cannot request, and which was not tried. The block's time is wrong, by 3.2 s in that scenario, but no bid is lost or wrongly counted.
 
 **Cost.** None.

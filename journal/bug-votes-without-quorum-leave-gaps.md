@@ -1,12 +1,49 @@
-# Votes without a quorum leave three gaps
+# Votes without a quorum left four gaps
 
-**Found by** an independent model tester, on processes, after [validators began to vote at a final cutoff without a quorum](../docs/cutoffs.md#votes-without-a-quorum). The causes come from reading and from the controls.
-**All three are open, and have no attempt and no test yet.** None breaks `timely_inclusion`, because the close is `degraded` or `missed`. Two more finds of that tester are fixed.
+**Found by** two independent model testers, on processes, after [validators began to vote at a final cutoff without a quorum](../docs/cutoffs.md#votes-without-a-quorum).
+In each, an accepted bid was late. None broke `timely_inclusion`, because the close was `degraded` or `missed`. Each was reproduced with four processes, and passes there with its fix.
 
-| Gap | Reproduction, with four validators | Cause | To try |
-| --- | --- | --- | --- |
-| Validators accept bids and then abstain. **This is a regression:** they used to refuse them | From 5 s before a cutoff with the rule `close`, the packets of two validators do not reach the other two, and one of those accepts a bid as the cut begins. The first two accept bids 3, 1.2 and 0.45 s early. All were late in 8 of 8 auctions, and none without the first bid | Their time votes list the first bid, whose batch expires and whose repetition does not reach them. `needs_outage_vote` then abstains to leave room for a pinned close, and `can_admit_without_quorum` ignores that | Refuse bids while the validator would abstain; or let pinned closes precede a cutoff's block, and drop the abstention |
-| The last cutoff of an extended auction is not final | An auction has used its extensions, two validators crash 1.2 s before its last cutoff, and the others accept a bid. It is late at a `missed` close | `may_repeat_at` holds for 576 blocks after a counted miss, so `Market::is_cutoff_final` is false. But `plan_extension` repeats an extension only after a backlog | Treat the cutoff as final unless a backlog can precede it |
-| An uncommitted cutoff whose close is also a regular close gets no vote | Late bids in 8 of 11 such auctions, and in 0 of 8 others | `handle_close` casts either the time vote or the vote without a quorum | Cast both |
+## Validators accepted bids and then abstained
 
-The tester also read that undisciplined clocks sign nothing after 10 s without a quorum, so a longer outage probably gets no such vote. That was not run.
+This was a regression: release 0.5.0 refused those bids. A validator abstained if it had listed a bid whose batch then expired, to leave room for a pinned close. It kept accepting bids.
+A one-way partition just after a bid triggered that, and so did any bid for a later cutoff, even an hour away. Validators that had never received the expired batch did vote, and their block passed the pinned close.
+
+**Cause.** The leader built pinned closes only before a `missed` close. The block rule never required that.
+
+**Fix.** The abstention is gone. Once the leader holds a cutoff's block in full, it looks for a pinned close with a bid that this block lacks, and builds that first (`defer_to_pinned_closes`).
+Without such a close it sends the same messages as before.
+
+**Not chosen.** Refusing bids while a validator would abstain: at the admission it cannot know whether a repetition will arrive, or whether its peers will abstain.
+A tester proposed to ignore cutoffs over 30 s later, which leaves the bug for nearer ones.
+
+**Tests.** `bid-after-quorum-loss-pinned-before-cutoff.toml` had three late bids, and `bid-after-half-pause-pinned-before-cutoff.toml` is the same with half of the stake paused.
+The one-way partition did not reproduce in the simulator, whose clients also send each bid to the other side.
+
+Two checks described the old mechanism. `bid-after-quorum-loss-later-cutoff.toml` required a `missed` close, and now requires none and every validator unconfirmed.
+`median_accuracy` accepted a minority's pinned block only before a `missed` close, and now also before a minority's cutoff block.
+
+**Cost.** One outage can now have both blocks that are dated before the median reading. A leader that lacks a pinned close's batch fetches it before the cutoff's block.
+
+## The last cutoff of an extended auction was not final
+
+**Cause.** `Market::is_cutoff_final` was false for 576 blocks after any counted miss. But a miss repeats an extension only if the block that set the cutoff, or the one that misses it, can be in a backlog.
+
+**Fix.** For a committed cutoff only the first counts, because time votes stop without a quorum. In the last 64 of those blocks the cutoff is final too, because the miss is at a later height than the vote.
+
+**Tests.** `bid-after-half-crashes-last-extension.toml`, and `cutoff_is_final_only_if_a_miss_would_close_its_auction`, which now also executes the miss.
+
+**Cost.** In those 64 blocks, or if the outage begins within two block intervals of the cutoff, a vote can close an auction that a miss would have extended beyond its terms.
+
+## An uncommitted cutoff at a regular close got no vote
+
+**Cause.** `handle_close` cast either the time vote or the cutoff vote. **Fix.** It casts both. **Test.** `creation-commits-after-cutoff-at-regular-close.toml`, whose close was `missed`.
+
+## The clock's holdover ended before the vote
+
+This was a regression too. A validator with an undisciplined source signs nothing after 10 s without a quorum, but accepted bids for any later cutoff.
+
+**Fix.** Without a quorum it refuses a bid whose cutoff is beyond its holdover. Signing for longer would let liars convict it of skew.
+
+**Test.** `bid-after-half-crashes-undisciplined-clocks.toml` had two accepted bids late, and now has two refused.
+
+**Cost.** The client must resend such a bid when the quorum returns, as with 0.5.0. A bid is still late if a disciplined validator accepted it, and its peers stop signing.

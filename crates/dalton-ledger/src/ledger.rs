@@ -270,11 +270,11 @@ impl Application for Ledger {
     }
 
     fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool {
-        self.state.head.market.is_cutoff_final(cutoff_ms, self.state.head.height)
+        self.state.head.market.is_cutoff_final(cutoff_ms, self.state.head.height, true)
     }
 
     fn is_cutoff_final_in(overlay: &Arc<Overlay>, cutoff_ms: Timestamp) -> bool {
-        overlay.head.market.is_cutoff_final(cutoff_ms, overlay.head.height)
+        overlay.head.market.is_cutoff_final(cutoff_ms, overlay.head.height, false)
     }
 
     fn list_open_auctions(&self) -> Vec<AuctionId> {

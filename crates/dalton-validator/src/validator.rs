@@ -478,7 +478,13 @@ impl Validator {
         let cutoff_ms = (transaction.get_body().operation.get_bid_auction())
             .map(|auction_id| ledger.find_auction_cutoff(&auction_id).unwrap_or(UNKNOWN_CUTOFF_MS))
             .filter(|&cutoff_ms| cutoff_ms > time_ms);
-        if cutoff_ms.is_some_and(|cutoff_ms| self.replica.has_premature_cutoff_vote(cutoff_ms))
+        // Without a quorum, the clock's holdover must last until the cutoff vote.
+        let lacks_cutoff_vote = |cutoff_ms: Timestamp| {
+            let lead = Duration::from_millis(cutoff_ms.get_ms_since(time_ms));
+            self.replica.has_premature_cutoff_vote(cutoff_ms)
+                || !(self.replica.is_available() || self.clock.can_sign_for(lead, now))
+        };
+        if cutoff_ms.is_some_and(lacks_cutoff_vote)
             && !self.replica.holds_transaction(&transaction.get_copy_id())
         {
             return Err(Refusal::Unavailable);

@@ -351,9 +351,11 @@ impl BlockTimeChecker {
         let report = &mut context.report;
         report.minority_block_count = self.minority_cutoffs_ms.len() as u64;
         for MinorityBlock { height, time_ms, period, detail } in self.minority_blocks.drain(..) {
-            let next_status = self.close_statuses.range(time_ms.add_ms(1)..).next().map(|it| *it.1);
-            if self.heights_with_bids.contains(&height) && next_status == Some(CloseStatus::Missed)
-            {
+            let next_close = self.close_statuses.range(time_ms.add_ms(1)..).next();
+            let is_in_outage = next_close.is_some_and(|(cutoff_ms, &status)| {
+                status == CloseStatus::Missed || self.minority_cutoffs_ms.contains(cutoff_ms)
+            });
+            if self.heights_with_bids.contains(&height) && is_in_outage {
                 report.minority_block_count += 1;
                 let error_ms = period.end.get_ms_since(period.start);
                 update_maximum(&mut report.minority_time_error_max_ms, error_ms);

@@ -42,14 +42,23 @@ impl Clock {
         let has_skew = (survey.offsets.iter()).any(|peer| {
             peer.is_synchronized && peer.bounds.get_proven_offset().abs() > MAX_HOLDOVER_SKEW
         });
-        let has_expired = now.monotonic.get_duration_since(self.last_quorum_at) >= MAX_HOLDOVER
-            && (has_skew || self.cap.has_disagreement || !is_disciplined(now));
+        let has_expired = self.is_holdover_over_after(Duration::ZERO, now, has_skew);
         if has_expired || cap_move.abs() > MAX_SLEW {
             self.state = State::Paused { source_jump: 0 };
         } else {
             self.state = State::Holdover;
             self.correction.start_slew(cap_move, now.monotonic);
         }
+    }
+
+    /// Returns whether this validator expects to sign for `duration` more, even if no quorum answers.
+    pub fn can_sign_for(&self, duration: Duration, now: ClockReading) -> bool {
+        !self.is_holdover_over_after(duration, now, false)
+    }
+
+    fn is_holdover_over_after(&self, delay: Duration, now: ClockReading, has_skew: bool) -> bool {
+        now.monotonic.get_duration_since(self.last_quorum_at) + delay >= MAX_HOLDOVER
+            && (has_skew || self.cap.has_disagreement || !is_disciplined(now))
     }
 
     /// Returns whether the clock stepped.

@@ -258,6 +258,13 @@ impl Proposer {
             }
             return None;
         };
+        let time_votes = self.defer_to_pinned_closes(
+            env,
+            chain,
+            (batches, skips),
+            (parent, period),
+            time_votes,
+        )?;
         (self.leadership.as_mut()?.open_close_ms, self.proposed_at) = (None, env.now.monotonic);
         let proposal = Proposal {
             height: parent.height.add_blocks(1),

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use dalton_types::replica::schedule::iter_cutoff_closes;
-use dalton_types::replica::{BatchSource, ChainView, OwnedEnvironment, Timer};
+use dalton_types::replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer};
 use dalton_types::{
-    BlockHeader, BlockVotes, CUTOFF_GUARD_MS, Derivation, Digest, RulesVersion, Timestamp,
-    Transaction, VotePin,
+    BatchId, BlockHeader, BlockVotes, CUTOFF_GUARD_MS, CloseStatus, CutoffCertificate, Derivation,
+    Digest, RulesVersion, Timestamp, Transaction, VotePin,
 };
 
 use super::Proposer;
-use super::collector::Period;
+use super::collector::{Period, Preferences};
 use crate::block_rule::find_required_skip_ms;
 use crate::cutoff::CutoffCertifier;
 use crate::{Environment, Message, SkipTable, list_unextendable_bids};
@@ -20,11 +20,13 @@ use crate::{Environment, Message, SkipTable, list_unextendable_bids};
 pub(super) struct PinnedCloses {
     /// Whether any validator has pinned its votes before the next cutoff close.
     has_pin: bool,
-    /// Those that may give the next block. They end at a missed cutoff close.
+    /// Those that may give the next block. They end at a cutoff close that is missed, or whose block
+    /// omits one of their bids.
     closes_ms: Option<Range<Timestamp>>,
     /// Of more than `f` stake, if there are such closes.
     pins: Vec<VotePin>,
-    /// The bids of the previous blocks, if those were pinned. A client sends several copies of each.
+    /// The bids of the previous blocks, if those were pinned, and of the cutoff's block. A client sends
+    /// several copies of each.
     proposed_bids: BTreeSet<Digest>,
 }
 
@@ -35,9 +37,9 @@ impl PinnedCloses {
 
     /// Returns whether one of `bids` is new. It compares the signatures too, or a copy that another key
     /// has signed, and that execution drops, would displace the original.
-    fn record_bids<'a>(&mut self, bids: impl Iterator<Item = &'a Transaction>) -> bool {
+    fn record_bids<'a>(&mut self, bids: impl IntoIterator<Item = &'a Transaction>) -> bool {
         let previous_count = self.proposed_bids.len();
-        self.proposed_bids.extend(bids.map(Transaction::hash_with_signatures));
+        self.proposed_bids.extend(bids.into_iter().map(Transaction::hash_with_signatures));
         self.proposed_bids.len() > previous_count
     }
 
@@ -106,23 +108,87 @@ impl Proposer {
             if find_required_skip_ms(context, (&votes.quorum, &[]), parent.time_ms, |_| None)
                 .is_some()
             {
-                pinned.proposed_bids.clear();
                 return Some(votes);
             }
             let derivation = Derivation::new(context, &votes.quorum);
             let ids = batches.select_batches(env, chain, &derivation, parent);
-            // A bid is late in a block at its cutoff.
-            let period_ms =
-                derivation.time_ms.add_ms(1)..=env.now.to_timestamp().add_ms(CUTOFF_GUARD_MS);
-            let bids =
-                list_unextendable_bids(chain.get_application(), batches, ids.iter(), period_ms);
-            if pinned.record_bids(bids.into_iter().map(|(_, bid)| bid)) {
+            if pinned.record_bids(list_timely_bids(env, chain, batches, &ids, derivation.time_ms)) {
                 return Some(BlockVotes { pins: pinned.pins.clone(), ..votes });
             }
             leadership.selections.clear();
             pinned.closes_ms.as_mut()?.start = derivation.time_ms.add_ms(1);
         }
     }
+
+    /// Returns `votes`, unless they give a cutoff's block that would pass a pinned close with another bid.
+    /// The next attempts then select the pinned closes. A `complete` close omits no accepted bid.
+    pub(super) fn defer_to_pinned_closes<M: From<Message> + 'static>(
+        &mut self,
+        env: &mut OwnedEnvironment<M>,
+        chain: &impl ChainView,
+        (batches, skips): (&impl BatchSource<M>, &SkipTable),
+        (parent, period): (&BlockHeader, Period),
+        votes: BlockVotes,
+    ) -> Option<BlockVotes> {
+        let (context, leadership) = (&env.identity.context, self.leadership.as_mut()?);
+        let (pinned, pins) = (&mut leadership.pinned_closes, skips.list_pins(parent.time_ms));
+        if let Some(certificate @ &CutoffCertificate { close_ms, .. }) =
+            votes.cutoff_certificates.first()
+            && pinned.closes_ms.is_none()
+            && VotePin::have_witness(context, &pins, close_ms)
+            && certificate.get_status(context, votes.rules_version) != CloseStatus::Complete
+        {
+            let derivation = Derivation::from_block_votes(context, &votes);
+            let ids = batches.select_batches(env, chain, &derivation, parent);
+            pinned.record_bids(list_timely_bids(env, chain, batches, &ids, derivation.time_ms));
+            let may_add_bid = |derivation: Derivation| {
+                let ids = batches.select_batches(env, chain, &derivation, parent);
+                ids.iter().any(|id| batches.is_batch_missing(id))
+                    || list_timely_bids(env, chain, batches, &ids, derivation.time_ms)
+                        .iter()
+                        .any(|bid| !pinned.proposed_bids.contains(&bid.hash_with_signatures()))
+            };
+            let derive_pinned_block = |after_ms: Timestamp| {
+                let closes_ms = after_ms.add_ms(1)..close_ms;
+                let preferences = Preferences {
+                    may_exceed_budget: true,
+                    pinned_closes_ms: Some(&closes_ms),
+                    ..Preferences::default()
+                };
+                (self.collector)
+                    .select_votes(period, env.now.to_timestamp(), preferences, |id| {
+                        batches.is_known_batch(id)
+                    })
+                    .map(|quorum| Derivation::new(context, &quorum))
+                    .filter(|derivation| closes_ms.contains(&derivation.time_ms))
+            };
+            let first = derive_pinned_block(parent.time_ms);
+            if std::iter::successors(first, |it| derive_pinned_block(it.time_ms)).any(may_add_bid) {
+                (pinned.closes_ms, pinned.pins) = (Some(parent.time_ms..close_ms), pins);
+                leadership.selections.clear();
+                env.timers.schedule(Timer::Propose, env.now.monotonic);
+                return None;
+            }
+        }
+        if votes.pins.is_empty() {
+            pinned.proposed_bids.clear();
+        }
+        Some(votes)
+    }
+}
+
+/// Returns the bids in `ids` that a block at `time_ms` would count, and whose cutoff close has passed and
+/// cannot be extended. A bid is late in a block at its cutoff.
+fn list_timely_bids<'a, M>(
+    env: &OwnedEnvironment<M>,
+    chain: &impl ChainView,
+    batches: &'a impl BatchLookup,
+    ids: &[BatchId],
+    time_ms: Timestamp,
+) -> Vec<&'a Transaction> {
+    let period_ms = time_ms.add_ms(1)..=env.now.to_timestamp().add_ms(CUTOFF_GUARD_MS);
+    let bids = list_unextendable_bids(chain.get_application(), batches, ids.iter(), period_ms);
+    bids.into_iter().map(|(_, bid)| bid).collect()
 }
 
 #[cfg(test)]
@@ -138,7 +204,7 @@ mod tests {
         let [original, copy] = [0, 1]
             .map(|signer| Transaction::sign_jointly(&[&chain.account_keys[signer]], body.clone()));
         let mut closes = PinnedCloses::default();
-        let are_new = [&copy, &original, &original].map(|it| closes.record_bids([it].into_iter()));
+        let are_new = [&copy, &original, &original].map(|it| closes.record_bids([it]));
         assert_eq!(are_new, [true, true, false]);
     }
 }

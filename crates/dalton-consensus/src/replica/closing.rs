@@ -41,7 +41,11 @@ impl<A: Application> Replica<A> {
     /// Casts and returns the time vote for the last close up to `reading`, if one is due.
     pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         self.accept_arrivals();
-        let vote = self.cast_time_vote(reading).or_else(|| self.cast_outage_vote(reading));
+        // An uncommitted cutoff's close can also be a regular one, which the time vote marks as handled.
+        let timestamp_ms = reading.to_timestamp();
+        let outage_close_ms = self.find_outage_close(timestamp_ms).filter(|&it| it <= timestamp_ms);
+        let time_vote = self.cast_time_vote(reading);
+        let vote = time_vote.or(outage_close_ms.and_then(|it| self.cast_outage_vote(reading, it)));
         self.skips.update_own_list(&mut self.env, &self.chain, &self.time_voter);
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
         self.start_contact_round(self.time_voter.get_handled_close());

@@ -3,14 +3,12 @@
 //! A validator that hears no quorum abstains, so that the close is missed and the auction's outage rule
 //! applies. Where that rule closes the auction anyway, an abstention would only make its bids late.
 
-use std::collections::BTreeSet;
-
 use dalton_availability::VoteKind;
 use dalton_closes::list_unextendable_bids;
 use dalton_types::replica::{BatchLookup, ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
     Application, BID_SLOT_WINDOW_MS, BatchId, BidStatement, CUTOFF_GUARD_MS, CorrectedReading,
-    Digest, MAX_CUTOFF_CERTIFICATES_PER_BLOCK, TimeReading, Timestamp, Transaction,
+    MAX_CUTOFF_CERTIFICATES_PER_BLOCK, TimeReading, Timestamp, Transaction,
 };
 
 use super::Replica;
@@ -89,11 +87,14 @@ impl<A: Application> Replica<A> {
             })
     }
 
-    /// Casts a cutoff vote, but no time vote, if `reading` is at such a close and a bid needs the vote.
-    pub(super) fn cast_outage_vote(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
+    /// Casts a cutoff vote, but no time vote, at such a close if a bid needs the vote.
+    pub(super) fn cast_outage_vote(
+        &mut self,
+        reading: CorrectedReading,
+        close_ms: Timestamp,
+    ) -> Option<TimeReading> {
         let timestamp_ms = reading.to_timestamp();
-        let close_ms = self.find_outage_close(timestamp_ms).filter(|&it| it <= timestamp_ms)?;
-        self.time_voter.pass_close(close_ms);
+        self.time_voter.pass_close(close_ms.max(self.time_voter.get_handled_close()));
         let (cutoff_ms, closed_at) =
             (close_ms.add_ms(CUTOFF_GUARD_MS), reading.get_monotonic_time_at(close_ms));
         let Self { env, chain, .. } = self;
@@ -122,23 +123,17 @@ impl<A: Application> Replica<A> {
 
     fn needs_outage_vote(&self, batches: &[BatchId], cutoff_ms: Timestamp) -> bool {
         let application = &self.chain.application;
-        let list_hashes = |ids: &mut dyn Iterator<Item = &BatchId>, last_ms| -> BTreeSet<Digest> {
-            let bids = list_unextendable_bids(application, &self.batches, ids, cutoff_ms..=last_ms);
-            bids.into_iter().map(|(_, bid)| bid.hash_with_signatures()).collect()
-        };
         let has_bid = match self.uncommitted_cutoffs.contains(&cutoff_ms) {
             true => (batches.iter())
                 .flat_map(|id| self.batches.list_transactions(application.get_context(), id))
                 .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())
                 .any(|auction| application.find_auction_cutoff(&auction).is_none()),
-            false => !list_hashes(&mut batches.iter(), cutoff_ms).is_empty(),
+            false => {
+                let period_ms = cutoff_ms..=cutoff_ms;
+                !list_unextendable_bids(application, &self.batches, batches.iter(), period_ms)
+                    .is_empty()
+            }
         };
-        // A bid whose batch has expired can count only in a pinned close. That needs the next close
-        // missed, also if the bid is for a later cutoff.
-        let last_ms = Timestamp(u64::MAX);
-        has_bid
-            && self.are_cutoffs_final_until(cutoff_ms)
-            && list_hashes(&mut batches.iter(), last_ms)
-                .is_superset(&list_hashes(&mut self.time_voter.iter_listed_batches(), last_ms))
+        has_bid && self.are_cutoffs_final_until(cutoff_ms)
     }
 }

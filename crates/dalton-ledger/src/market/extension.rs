@@ -18,7 +18,9 @@ use super::book::OpenBook;
 use crate::auctions::{Auctions, find_conflicting_cutoff};
 
 /// A validator retains 256 regular time votes and 256 for cutoff closes.
-pub const MAX_BACKLOG_BLOCKS: u64 = 2 * 256 + 64;
+pub const MAX_BACKLOG_BLOCKS: u64 = 2 * 256 + MAX_PENDING_BLOCKS;
+/// Covers the blocks that were uncommitted when an outage began.
+const MAX_PENDING_BLOCKS: u64 = 64;
 
 /// An extension, which the state keeps while its auction is open.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -35,6 +37,12 @@ impl Extension {
     /// Returns whether a miss at `height` can still belong to the same outage.
     pub(super) fn may_repeat_at(&self, height: Height) -> bool {
         height <= self.first_height.add_blocks(MAX_BACKLOG_BLOCKS)
+    }
+
+    /// Returns whether an outage that begins at the committed `height` repeats this extension, although no
+    /// backlog precedes the miss.
+    pub(super) fn repeats_after_outage_at(&self, height: Height) -> bool {
+        self.may_be_in_backlog && self.may_repeat_at(height.add_blocks(MAX_PENDING_BLOCKS))
     }
 }
 

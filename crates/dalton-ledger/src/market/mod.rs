@@ -188,7 +188,17 @@ impl Market {
     }
 
     /// Returns whether a missed close after `height` would neither extend nor void an auction with this cutoff.
-    pub fn is_cutoff_final(&self, cutoff_ms: Timestamp, height: Height) -> bool {
+    /// A backlog can precede the miss only if `height` is uncommitted, because time votes stop without a quorum.
+    pub fn is_cutoff_final(
+        &self,
+        cutoff_ms: Timestamp,
+        height: Height,
+        is_committed: bool,
+    ) -> bool {
+        let is_repeated = |extension: &Extension| match is_committed {
+            true => extension.repeats_after_outage_at(height),
+            false => extension.may_repeat_at(height),
+        };
         let keys = self.open_books.range((cutoff_ms, AuctionId::ZERO)..).map(|(key, _)| key);
         keys.take_while(|key| key.0 == cutoff_ms).all(|(_, id)| {
             match self.auctions[id].terms.outage_rule {
@@ -196,7 +206,7 @@ impl Market {
                 OutageRule::Void | OutageRule::Extend { .. } => false,
                 OutageRule::ExtendThenClose { max_extension_count, .. } => {
                     self.auctions[id].extension_count >= max_extension_count
-                        && !self.extensions.get(id).is_some_and(|it| it.may_repeat_at(height))
+                        && !self.extensions.get(id).is_some_and(is_repeated)
                 }
             }
         })

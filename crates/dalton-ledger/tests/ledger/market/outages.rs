@@ -98,11 +98,23 @@ fn cutoff_is_final_only_if_a_miss_would_close_its_auction() {
         let id = harness.create_auction(AuctionTerms { outage_rule, ..harness.create_terms() });
         assert_eq!(is_final(&harness, id), outage_rule == OutageRule::Close, "{outage_rule:?}");
     }
-    let mut harness = Harness::new();
-    let id = miss_cutoff_close(&mut harness, extend_once);
-    assert!(!is_final(&harness, id), "a miss in the same backlog extends it again");
-    (0..600).for_each(|_| drop(harness.commit_after(1)));
-    assert!(is_final(&harness, id));
+    // `gap_ms` precedes the block that extends the auction. The miss is three blocks after the vote.
+    for (gap_ms, block_count, is_expected) in
+        [(1000, 0, true), (100, 0, false), (100, MAX_BACKLOG_BLOCKS - 2, true), (100, 600, true)]
+    {
+        let mut harness = Harness::new();
+        let terms = AuctionTerms { outage_rule: extend_once, ..harness.create_terms() };
+        let id = harness.create_auction(terms);
+        for time_ms in [terms.clearing.cutoff_ms.subtract_ms(gap_ms), terms.clearing.cutoff_ms] {
+            harness.fixture.commit_transactions(time_ms, &[]);
+        }
+        assert_eq!(harness.get_auction(id).extension_count, 1);
+        (0..block_count).for_each(|_| drop(harness.commit_after(1)));
+        assert_eq!(is_final(&harness, id), is_expected, "{gap_ms} ms, {block_count} blocks");
+        (0..2).for_each(|_| drop(harness.commit_after(1)));
+        harness.fixture.commit_transactions(harness.fixture.get_time_after(DAY_MS), &[]);
+        assert_eq!(harness.get_auction(id).phase != AuctionPhase::Open, is_expected);
+    }
 }
 
 #[test]
