@@ -3,8 +3,6 @@
 import os
 import signal
 import ssl
-import subprocess
-from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -14,6 +12,7 @@ from dalton_ledger import (
     Account,
     Client,
     Committed,
+    Endpoint,
     Roles,
     TransactionError,
     UnavailableError,
@@ -22,7 +21,7 @@ from dalton_ledger import (
 )
 from dalton_ledger.operations import Transfer
 
-from .cluster import DALTON, Cluster, run_dalton, start_cluster
+from .cluster import Cluster, run_dalton, start_cluster
 from .proxy import start_proxy
 from .test_exactly_once import deny_history
 
@@ -122,18 +121,14 @@ def test_tls_needs_a_trusted_certificate(tmp_path: Path) -> None:
         config_file = cluster.directory / "validator-0/config.toml"
         with config_file.open("a") as file:
             file.write(f'[tls]\ncertificate_file = "{pem_file}"\nprivate_key_file = "{pem_file}"\n')
-        endpoints = [
-            replace(e, address=e.address.replace("http", "https")) for e in cluster.endpoints
-        ]
+        # A stopped testnet can move to other ports.
+        status = run_dalton("testnet", "start", "--directory", cluster.directory)
+        endpoints = [Endpoint(0, status["validators"][0]["http_url"])]
         context = ssl.create_default_context(cadata=authority.cert_pem.bytes().decode())
-        with subprocess.Popen([DALTON, "node", "start", "--config", config_file]) as node:
-            try:
-                with Client(cluster.genesis, endpoints, tls_context=context) as client:
-                    client.send_transfer(cluster.alice, cluster.bob.public_key, amount_cents=1)
-                with (
-                    Client(cluster.genesis, endpoints, timeout_s=2) as client,
-                    pytest.raises(UnavailableError, match="UnknownIssuer"),
-                ):
-                    client.get_height()
-            finally:
-                node.kill()
+        with Client(cluster.genesis, endpoints, tls_context=context) as client:
+            client.send_transfer(cluster.alice, cluster.bob.public_key, amount_cents=1)
+        with (
+            Client(cluster.genesis, endpoints, timeout_s=2) as client,
+            pytest.raises(UnavailableError, match="UnknownIssuer"),
+        ):
+            client.get_height()

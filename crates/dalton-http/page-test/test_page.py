@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Error, Locator, Page, Route, expect, sync_playwright
+from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
 TARGET_DIRECTORY = Path(__file__).resolve().parents[3] / "target"
 SCREENSHOT_DIRECTORY = TARGET_DIRECTORY / "page-test" / "screenshots"
@@ -642,27 +642,12 @@ def test_page_works_over_tls(browser: Browser, tmp_path: Path) -> None:
     subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
     with (directory / "config.toml").open("a") as config:
         config.write('\n[tls]\ncertificate_file = "tls.pem"\nprivate_key_file = "key.pem"\n')
-    command = "node start --config config.toml"
-    node = subprocess.Popen(
-        [TARGET_DIRECTORY / "debug" / "dalton", *command.split()], cwd=directory
-    )
-    try:
-        page, url = browser.new_page(ignore_https_errors=True), cluster.url.replace("http", "https")
-        while not is_reachable(page, url):
-            assert node.poll() is None
-            page.wait_for_timeout(100)
-        page.goto(f"{url}/#{transaction_id}")
+    # A stopped testnet can move to other ports.
+    with start_cluster(tmp_path, "") as cluster:
+        assert cluster.url.startswith("https://")
+        page = browser.new_page(ignore_https_errors=True)
+        page.goto(f"{cluster.url}/#{transaction_id}")
         expect(page.locator("#connection")).to_have_text("Live")
         page.get_by_label("Read token").fill(token)
         save_certificate(page, cluster)
         page.close()
-    finally:
-        node.kill()
-        node.wait()
-
-
-def is_reachable(page: Page, url: str) -> bool:
-    try:
-        return page.request.get(url).ok
-    except Error:
-        return False

@@ -7,6 +7,7 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -171,20 +172,30 @@ impl Layout {
         self.manifest.port_block
     }
 
-    /// Reserves the ports of a testnet that has no running node. If they were taken while it
-    /// was stopped, moves it to other ports.
+    /// Returns the peer and client addresses that are reserved for `validator`, which need not be
+    /// in the genesis.
+    pub fn get_reserved_addresses(&self, validator: ValidatorIndex) -> (SocketAddr, SocketAddr) {
+        let block = self.manifest.port_block;
+        (block.get_peer_address(validator), block.get_client_address(validator))
+    }
+
+    fn has_detached_node(&self) -> Result<bool, TestnetError> {
+        let validator_pids = self.iter_validators().map(|index| self.find_detached_pid(index));
+        let archive_pids = (0..self.get_archive_count()).map(|index| self.find_archive_pid(index));
+        Ok(validator_pids.chain(archive_pids).find_map(Result::transpose).transpose()?.is_some())
+    }
+
+    /// Reserves the ports until `self` is dropped, even if all nodes stop. If they were taken while
+    /// the testnet was stopped, moves it to other ports.
     pub(crate) fn reserve_ports(&mut self) -> Result<(), TestnetError> {
-        for validator in self.iter_validators() {
-            if self.port_lock.is_some() || self.find_detached_pid(validator)?.is_some() {
-                return Ok(());
-            }
-        }
-        for archive in 0..self.get_archive_count() {
-            if self.find_archive_pid(archive)?.is_some() {
-                return Ok(());
-            }
+        if self.port_lock.is_some() {
+            return Ok(());
         }
         let recorded_block = self.manifest.port_block;
+        if self.has_detached_node()? {
+            self.port_lock = recorded_block.wait_for_lock();
+            return Ok(());
+        }
         let (block, lock) = match recorded_block.reserve() {
             Some(lock) => (recorded_block, lock),
             None => PortBlock::reserve_any()?,

@@ -6,6 +6,7 @@
 //! The HTTP ports are in a second block, half of the range away, which is reserved with it.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::time::{Duration, Instant};
 
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ pub(crate) const FIRST_PORT: u16 = 10_000;
 pub(crate) const END_PORT: u16 = 32_768;
 const BLOCK_LENGTH: u16 = 1 + 2 * MAX_VALIDATOR_COUNT as u16;
 const BLOCK_COUNT: u16 = (END_PORT - FIRST_PORT) / BLOCK_LENGTH;
+/// Another testnet holds the lock of a block in use only while it probes the block's ports.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -43,19 +47,36 @@ impl PortBlock {
     /// Locks this block if no port in it is in use. A detached testnet holds no lock; any one of
     /// its running validators keeps the block.
     pub fn reserve(self) -> Option<PortLock> {
-        Some(PortLock { _listeners: [self.lock_ports()?, self.get_http_block().lock_ports()?] })
+        let lock = self.try_lock()?;
+        (self.has_only_free_ports() && self.get_http_block().has_only_free_ports()).then_some(lock)
+    }
+
+    /// Locks the block of a running testnet. Returns `None` after [`LOCK_TIMEOUT`].
+    pub fn wait_for_lock(self) -> Option<PortLock> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match self.try_lock() {
+                None if Instant::now() < deadline => std::thread::sleep(LOCK_RETRY_INTERVAL),
+                lock => return lock,
+            }
+        }
+    }
+
+    fn try_lock(self) -> Option<PortLock> {
+        let bind_lock_port = |block: Self| TcpListener::bind(block.get_address(0)).ok();
+        Some(PortLock {
+            _listeners: [bind_lock_port(self)?, bind_lock_port(self.get_http_block())?],
+        })
     }
 
     fn get_http_block(self) -> Self {
         Self { index: self.index % BLOCK_COUNT + BLOCK_COUNT / 2 }
     }
 
-    fn lock_ports(self) -> Option<TcpListener> {
-        let listener = TcpListener::bind(self.get_address(0)).ok()?;
+    fn has_only_free_ports(self) -> bool {
         (1..BLOCK_LENGTH)
             .map(|offset| self.get_address(offset))
             .all(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
-            .then_some(listener)
     }
 
     pub fn get_peer_address(self, validator: ValidatorIndex) -> SocketAddr {

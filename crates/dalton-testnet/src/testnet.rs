@@ -32,8 +32,8 @@ pub struct Testnet {
 }
 
 impl Testnet {
-    /// Takes control of `layout` without starting a process. If another program took the ports of
-    /// a stopped testnet, the testnet moves to other ports.
+    /// Takes control of `layout` without starting a process, and keeps other testnets out of its
+    /// ports. If another program took those of a stopped testnet, it moves to other ports.
     pub fn new(mut layout: Layout, lifetime: Lifetime) -> Result<Self, TestnetError> {
         raise_descriptor_limit();
         let directory = layout.get_directory();

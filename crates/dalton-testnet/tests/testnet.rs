@@ -66,6 +66,22 @@ fn stopped_testnet_moves_when_its_port_is_taken() {
 }
 
 #[test]
+fn reopened_testnet_keeps_its_ports_after_its_detached_validators_stop() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut testnet = create_testnet(directory.path(), 1, Lifetime::Detached);
+    testnet.start_validator(FIRST, &create_launcher("exec sleep 300")).unwrap();
+    let (mut lock_address, client_address) = testnet.get_layout().get_reserved_addresses(FIRST);
+    lock_address.set_port(lock_address.port() - 1);
+    let listener = TcpListener::bind(client_address).unwrap();
+    testnet.detach();
+
+    let mut testnet = reopen_testnet(directory.path()).unwrap();
+    assert_eq!(testnet.stop_all().unwrap(), 1);
+    drop(listener);
+    assert!(TcpListener::bind(lock_address).is_err(), "another testnet can reserve the ports");
+}
+
+#[test]
 fn killed_validator_restarts_and_a_paused_one_stops() {
     let directory = tempfile::tempdir().unwrap();
     let mut testnet = create_testnet(directory.path(), 2, Lifetime::Attached);

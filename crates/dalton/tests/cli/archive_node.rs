@@ -92,7 +92,7 @@ fn an_archive_alone_serves_an_audit_a_statement_and_a_transaction() {
         status["archives"][0]["status"]["stored_height"].as_u64() >= height
     });
 
-    workspace.run_json(0, "testnet stop");
+    let _testnet = workspace.stop_testnet_and_keep_ports();
     std::fs::remove_file(workspace.get_path("testnet/endpoints.json")).unwrap();
     let _node = workspace.spawn_command("archive start --config testnet/archive-0/config.toml");
     let option = format!("--archive {}", get_text(&archive["client_address"]));
@@ -260,12 +260,13 @@ fn verification_detects_a_store_that_is_rolled_back() {
         });
     };
     wait_for_confirmation();
-    workspace.run_json(0, "testnet stop");
+    let testnet = workspace.stop_testnet_and_keep_ports();
     let mut copy = workspace.create_command("cp");
     assert!(copy.args(["-r", "testnet/archive-0/store", "earlier"]).status().unwrap().success());
     let report = workspace.run_json(0, "archive verify earlier --timeout 100ms");
     assert_eq!(report["is_end_verified"], false);
 
+    drop(testnet);
     workspace.run_json(0, "testnet start");
     // After the second confirmation, the validators that answer have executed the first.
     (0..2).for_each(|_| wait_for_confirmation());

@@ -98,6 +98,16 @@ impl Workspace {
         certificate.inclusion.entry
     }
 
+    /// Stops a detached testnet. Unlike after `testnet stop`, no other test can take its ports until
+    /// the result is dropped.
+    #[must_use]
+    pub fn stop_testnet_and_keep_ports(&self) -> Testnet {
+        let layout = Layout::open(&self.get_path("testnet")).unwrap();
+        let mut testnet = Testnet::new(layout, Lifetime::Detached).unwrap();
+        testnet.stop_all().unwrap();
+        testnet
+    }
+
     /// Starts attached validators in `testnet`, with the accounts `operator.key` and `alice.key`.
     pub fn start_testnet(&self, validator_count: usize) -> Testnet {
         self.start_testnet_with(validator_count, |_| {}, |_| {})

@@ -1,7 +1,5 @@
 //! Changing the validator set with files that separate organizations exchange.
 
-use std::net::{TcpListener, UdpSocket};
-
 use dalton_testnet::{Launcher, Layout, Lifetime, Testnet, TestnetSpec, Topology};
 use dalton_types::ValidatorIndex;
 
@@ -146,9 +144,7 @@ fn a_validator_is_proposed_approved_added_and_staked() {
     let public_key = workspace.generate_key("new.key");
     assert_eq!(workspace.run_json(0, "key show new.key")["public_key"], public_key);
     assert!(workspace.run_text(0, "archive status").contains("No archive is registered"));
-    let peer_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let client_listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (peer, client) = (peer_socket.local_addr().unwrap(), client_listener.local_addr().unwrap());
+    let (peer, client) = testnet.get_layout().get_reserved_addresses(ValidatorIndex(4));
     workspace.assert_error(
         1,
         "validator propose -o bad --set-stake 9 1",
@@ -195,7 +191,6 @@ fn a_validator_is_proposed_approved_added_and_staked() {
         .read_file("new/config.toml")
         .replace("min_free_disk_mib = 1024", "min_free_disk_mib = 0");
     workspace.write_file("new/config.toml", content);
-    drop((peer_socket, client_listener));
     let _node = workspace.spawn_command("node start --config new/config.toml");
     let wait_for_state = |state: &str| {
         wait_until(state, || workspace.run_json(0, "validator list")["states"]["4"] == state)
