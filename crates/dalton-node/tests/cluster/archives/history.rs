@@ -127,10 +127,24 @@ async fn a_validator_streams_whole_blocks_to_registered_archives_only() {
 
 /// Serves `listener` with the replies of the archive at `address`, as `rewrite_reply` changes them.
 pub async fn relay_replies(
+    port: (TcpListener, ServerTls),
+    address: String,
+    login: (crate::harness::Connector, Hello),
+    rewrite_reply: fn(&mut Reply),
+) {
+    let handle_reply = move |reply: &mut Reply| {
+        rewrite_reply(reply);
+        None
+    };
+    relay_delayed_replies(port, address, login, handle_reply).await
+}
+
+/// Each connection has its own clone of `handle_reply`, which returns the reply's delay.
+pub async fn relay_delayed_replies(
     (listener, tls): (TcpListener, ServerTls),
     address: String,
     (connector, hello): (crate::harness::Connector, Hello),
-    rewrite_reply: fn(&mut Reply),
+    handle_reply: impl FnMut(&mut Reply) -> Option<Duration> + Clone + Send + 'static,
 ) {
     listener.set_nonblocking(true).unwrap();
     let (listener, mut relays) =
@@ -153,12 +167,15 @@ pub async fn relay_replies(
             }
             is_open
         });
+        let mut handle_reply = handle_reply.clone();
         relays.spawn(async move {
             let mut is_open = client.write_all(&encode_frame(&hello)).await.is_ok();
             while is_open
                 && let Ok(Response::Reply { request_id, mut reply }) = responses.read_frame().await
             {
-                rewrite_reply(&mut reply);
+                if let Some(delay) = handle_reply(&mut reply) {
+                    tokio::time::sleep(delay).await;
+                }
                 is_open = client
                     .write_all(&encode_frame(&Response::Reply { request_id, reply }))
                     .await

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use dalton_client::protocol::{ARCHIVE_INDEX, Hello};
 use dalton_types::HeightRange;
@@ -61,35 +63,74 @@ async fn damage_after_the_last_check_stops_pruning_until_it_is_repaired() {
     fixture.wait_for_pruning_of(0..VALIDATOR_COUNT, Height(1)).await;
 }
 
-#[tokio::test]
-async fn a_validator_looks_up_each_block_of_a_long_partition_before_it_prunes() {
-    const LAST_HEIGHT: Height = Height(300);
-    static RETURNED_HEIGHTS: Mutex<BTreeSet<Height>> = Mutex::new(BTreeSet::new());
+/// Only validator 0 prunes, so its partition holds every block through `last_height`.
+/// `handle_lookup` gets the height of each block that the archive returns, and returns the delay.
+async fn start_with_relayed_lookups(
+    last_height: Height,
+    mut handle_lookup: impl FnMut(Height) -> Option<Duration> + Clone + Send + 'static,
+) -> Fixture {
     let mut fixture = Fixture::start(&["a"], 2000, false).await;
-    // Only validator 0 prunes, so its partition holds every block.
     fixture.cluster.configs[0].pruning.required_archive_count = 1;
-    fixture.cluster.wait_for_height(0, LAST_HEIGHT.add_blocks(3)).await;
+    fixture.cluster.wait_for_height(0, last_height.add_blocks(3)).await;
     fixture.advance_clocks().await;
     let hidden = TcpListener::bind("127.0.0.1:0").unwrap();
     let listener = std::mem::replace(&mut fixture.archives[0].listener, hidden);
     let hello = Hello::new(fixture.cluster.chain.context.chain_id, ARCHIVE_INDEX);
-    tokio::spawn(history::relay_replies(
+    tokio::spawn(history::relay_delayed_replies(
         (listener, fixture.create_server_tls(0)),
         fixture.get_address(0),
         (fixture.cluster.create_connector(), hello),
-        |reply| {
-            let certified = match reply {
-                Reply::Block(block) => &block.certified,
-                Reply::Committed(found) => &found.certificate.block,
-                _ => return,
-            };
-            RETURNED_HEIGHTS.lock().unwrap().insert(certified.header.height);
+        move |reply| match reply {
+            Reply::Block(block) => handle_lookup(block.certified.header.height),
+            Reply::Committed(found) => handle_lookup(found.certificate.block.header.height),
+            _ => None,
         },
     ));
     fixture.start_archive(0);
+    fixture
+}
+
+#[tokio::test]
+async fn a_validator_looks_up_each_block_of_a_long_partition_before_it_prunes() {
+    const LAST_HEIGHT: Height = Height(300);
+    static RETURNED_HEIGHTS: Mutex<BTreeSet<Height>> = Mutex::new(BTreeSet::new());
+    let record_height = |height| {
+        RETURNED_HEIGHTS.lock().unwrap().insert(height);
+        None
+    };
+    let fixture = start_with_relayed_lookups(LAST_HEIGHT, record_height).await;
     fixture.wait_for_pruning_of(0..1, LAST_HEIGHT).await;
     let returned_count = RETURNED_HEIGHTS.lock().unwrap().range(..=LAST_HEIGHT).count();
     assert_eq!(returned_count as u64, LAST_HEIGHT.0);
+}
+
+/// Pruning falls behind a slow archive if the partition waits for the random sample, or if its
+/// connections end as early as that of the sample. A busy host only adds rounds to this test.
+#[tokio::test]
+async fn lookups_of_a_partition_at_a_slow_archive_overlap_and_outlast_the_sample() {
+    /// Of each connection's first lookup. It exceeds the duration of the sample.
+    const DELAY: Duration = Duration::from_secs(6);
+    /// One for the sample, and 16 for the partition.
+    const CONNECTION_COUNT: usize = 17;
+    static FIRST_LOOKUP_TIMES: Mutex<Vec<Instant>> = Mutex::new(Vec::new());
+    static HAS_SECOND_LOOKUP: AtomicBool = AtomicBool::new(false);
+    let mut is_first_lookup = true;
+    let delay_first_lookup = move |_| {
+        let is_first = std::mem::take(&mut is_first_lookup);
+        match is_first {
+            true => FIRST_LOOKUP_TIMES.lock().unwrap().push(Instant::now()),
+            false => HAS_SECOND_LOOKUP.store(true, Ordering::Relaxed),
+        }
+        is_first.then_some(DELAY)
+    };
+    let fixture = start_with_relayed_lookups(Height(128), delay_first_lookup).await;
+    wait_until(async || {
+        let times = FIRST_LOOKUP_TIMES.lock().unwrap();
+        times.windows(CONNECTION_COUNT).any(|times| times[CONNECTION_COUNT - 1] < times[0] + DELAY)
+    })
+    .await;
+    wait_until(async || HAS_SECOND_LOOKUP.load(Ordering::Relaxed)).await;
+    fixture.wait_for_pruning_of(0..1, Height(1)).await;
 }
 
 #[tokio::test]
