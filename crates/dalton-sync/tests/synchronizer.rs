@@ -497,9 +497,9 @@ fn a_large_block_arrives_over_links_of_one_megabit() {
     }
 }
 
-/// All peers share one link of 1 Mbit/s, on which each record has `record_padding_bytes` more.
+/// All peers share one link of `link_kbit_s`, on which each record has `record_padding_bytes` more.
 /// Returns the number of requests until the large block is stored.
-fn count_requests_on_shared_link(record_padding_bytes: usize) -> usize {
+fn count_requests_on_shared_link(link_kbit_s: usize, record_padding_bytes: usize) -> usize {
     let (height, mut host) = (LARGE_BLOCK.record.header.height, Cluster::new().nodes.remove(1).1);
     let (mut synchronizer, mut now) = (Synchronizer::new(height, &host), MonotonicTime(1 << 40));
     synchronizer.set_progress(Progress {
@@ -508,7 +508,8 @@ fn count_requests_on_shared_link(record_padding_bytes: usize) -> usize {
         peer_heights: (1..4).map(|peer| (ValidatorIndex(peer), height)).collect(),
         ..Progress::default()
     });
-    let (deadline, mut request_count) = (now + Duration::from_secs(120), 0);
+    let (deadline, mut request_count) =
+        (now + Duration::from_secs(120_000) / link_kbit_s as u32, 0);
     let mut queues = BTreeMap::<_, VecDeque<_>>::new();
     while !host.blocks.contains_key(&height) {
         assert!(now < deadline, "the block was not fetched");
@@ -524,7 +525,7 @@ fn count_requests_on_shared_link(record_padding_bytes: usize) -> usize {
             queue.extend(batches.map(|message| (get_encoded_size(&message), message)));
         }
         queues.retain(|_, queue| !queue.is_empty());
-        let share_bytes = STEP.as_micros() as usize / 8 / queues.len().max(1);
+        let share_bytes = STEP.as_micros() as usize * link_kbit_s / 8000 / queues.len().max(1);
         for (&peer, queue) in &mut queues {
             queue[0].0 = queue[0].0.saturating_sub(share_bytes);
             if let Some((_, message)) = queue.pop_front_if(|(size_bytes, _)| *size_bytes == 0) {
@@ -537,10 +538,16 @@ fn count_requests_on_shared_link(record_padding_bytes: usize) -> usize {
 
 #[test]
 fn a_large_block_crosses_a_slow_shared_link_once() {
-    assert_eq!(count_requests_on_shared_link(0), 1);
+    assert_eq!(count_requests_on_shared_link(1000, 0), 1);
+}
+
+#[test]
+#[should_panic(expected = "several copies share the link")]
+fn known_issue_a_large_block_crosses_a_link_below_64_kib_per_second_once() {
+    assert_eq!(count_requests_on_shared_link(400, 0), 1, "several copies share the link");
 }
 
 #[test]
 fn a_record_that_takes_longer_than_its_request_is_accepted() {
-    assert!(count_requests_on_shared_link(500_000) <= 3);
+    assert!(count_requests_on_shared_link(1000, 500_000) <= 3);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dalton_client::Endpoint;
 use dalton_client::protocol::{Block, Hello, Reply, Response, encode_frame};
 use dalton_client::tls::ServerTls;
-use dalton_node::{Node, NodeOptions};
+use dalton_node::{Node, NodeError, NodeOptions};
 use dalton_storage::has_earlier_format;
 use dalton_types::testing::TestChain;
 use dalton_types::{RulesVersion, ValidatorIndex, ValidatorStatus};
@@ -43,6 +43,18 @@ fn start_endpoint(
     Endpoint { validator, address }
 }
 
+fn start_validator(cluster: &Cluster, endpoints: Vec<Endpoint>) -> Result<Node, NodeError> {
+    let mut config = cluster.configs[0].clone();
+    config.endpoints = endpoints;
+    (config.operator_listen_address, config.http_listen_address) = (None, None);
+    let options = NodeOptions {
+        peer_socket: cluster.peer_sockets[0].try_clone().ok(),
+        client_listener: cluster.client_listeners[0].try_clone().ok(),
+        ..NodeOptions::default()
+    };
+    Node::start(&config, options)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_start_before_the_switch_leaves_the_data_directory_to_the_earlier_release() {
     let status = Cluster::start(1).await.wait_for_status(0, |status| status.is_current).await;
@@ -58,20 +70,24 @@ async fn a_start_before_the_switch_leaves_the_data_directory_to_the_earlier_rele
             let status = ValidatorStatus { validator: ValidatorIndex(index), is_current, ..status };
             start_endpoint(&cluster.chain, status, rules_version)
         };
-        let mut config = cluster.configs[0].clone();
-        config.endpoints = (1..=peer_count).map(start_peer).collect();
-        (config.operator_listen_address, config.http_listen_address) = (None, None);
-        let options = NodeOptions {
-            peer_socket: cluster.peer_sockets[0].try_clone().ok(),
-            client_listener: cluster.client_listeners[0].try_clone().ok(),
-            ..NodeOptions::default()
-        };
-        match Node::start(&config, options) {
+        match start_validator(&cluster, (1..=peer_count).map(start_peer).collect()) {
             Ok(_) => assert!(is_started),
             Err(error) => {
                 assert!(!is_started && error.to_string().contains("not switched"), "{error}")
             }
         }
-        assert_eq!(has_earlier_format(&config.data_directory), !is_started);
+        assert_eq!(has_earlier_format(&cluster.configs[0].data_directory), !is_started);
     }
+}
+
+#[test]
+#[should_panic(expected = "the earlier release cannot open the data directory")]
+fn known_issue_a_start_that_reaches_no_validator_leaves_the_data_directory_to_the_earlier_release()
+{
+    let Fixture { cluster } = Fixture::unpack(RELEASE_0_5_0);
+    drop(start_validator(&cluster, Vec::new()));
+    assert!(
+        has_earlier_format(&cluster.configs[0].data_directory),
+        "the earlier release cannot open the data directory"
+    );
 }
