@@ -13,3 +13,6 @@
 **Test.** `a_start_before_the_switch_leaves_the_data_directory_to_the_earlier_release`.
 
 **Cost.** Such a first start waits up to 3 s. A validator that reaches too few endpoints still raises the format, and so does a release that changes the format but not the rules.
+
+**Open.** `known_issue_a_start_that_reaches_no_validator_leaves_the_data_directory_to_the_earlier_release`. No further fix was built: a validator that reaches nobody cannot tell a running chain from one whose
+validators have all aborted, and there it must start. Only a new option that states the halt could distinguish them.

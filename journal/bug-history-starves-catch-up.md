@@ -12,3 +12,5 @@
 
 **Cost.** A slow liar can hold a background request of 4 MiB for 67 s instead of 7 s, and a silent one can take over one more request per turn. Its next turn comes later in proportion.
 Below 64 KiB/s, and for the blocks that a restore waits for, copies still share the link.
+That stays open: `known_issue_a_large_block_crosses_a_link_below_64_kib_per_second_once`. A lower rate was not tried: it only moves the limit, and lets a liar hold a request for longer in proportion.
+A fix needs a message that cancels an answer.

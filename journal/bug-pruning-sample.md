@@ -12,7 +12,7 @@ A validator now prunes up to the first block that it has not looked up, and cont
 
 **Cost.** A slow archive lets pruning fall behind. I had computed a limit of 2.4 s per lookup with four validators, but an independent model tester's proxy with 1.5 s already made the retained blocks grow by 3 to 4 a second:
 each round spent more time on the random sample and on handshakes than on the partition. The two now run concurrently in small sets, and the partition has 15 s. In one run behind that proxy, 1,130 to 1,230 blocks stayed retained.
-Only that script shows it, and larger delays and sets were not run.
+`lookups_of_a_partition_at_a_slow_archive_overlap_and_outlast_the_sample` tests both changes, but not the pace, which depends on the host. Larger delays and sets were not run.
 
 **What remains.** Damage after the last read, which no protocol excludes. A faulty validator can skip its partition, and the last read of those blocks is then the archive's own, up to 60 s earlier.
 Giving each block to more than `f` stake would shorten only that window, for 22 reads per block with 64 validators, and was not built: `known_issue_an_honest_validator_looks_up_each_block`.
