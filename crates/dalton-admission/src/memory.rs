@@ -12,7 +12,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{Origin, Usage};
 
-pub const MEMORY_BUDGET_BYTES: usize = 384 << 20;
+/// With the allocator's fragmentation and the connections' fixed size, resident memory grows by up to
+/// about twice this, and must stay within the documented 768 MiB.
+pub const MEMORY_BUDGET_BYTES: usize = 320 << 20;
 /// An eviction frees more than the excess, so that its sort is rare.
 const EVICTION_TARGET_BYTES: usize = MEMORY_BUDGET_BYTES / 8 * 7;
 const LOG_INTERVAL: Duration = Duration::from_secs(10);

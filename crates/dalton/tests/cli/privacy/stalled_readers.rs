@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use dalton_admission::MEMORY_BUDGET_BYTES;
 use dalton_client::protocol::{
     HTTP_SUBMISSION_PATH, Hello, MAX_PENDING_QUERIES, Request, TOKEN_HEADER, encode_frame,
 };
@@ -23,8 +22,8 @@ use crate::support::wait_until;
 
 /// For each port. It is the limit of an archive.
 const CONNECTION_COUNT: usize = 2048;
-/// The allocator's overhead, blocks in caches and the fixed size of a connection are not counted.
-const MAX_GROWTH_BYTES: usize = 2 * MEMORY_BUDGET_BYTES;
+/// The documented bound: the budget, the allocator's overhead, cached blocks and the connections.
+const MAX_GROWTH_BYTES: usize = 768 << 20;
 const OBSERVATION_DURATION: Duration = Duration::from_secs(5);
 
 #[test]
