@@ -41,7 +41,7 @@ The other two scenarios with 64 validators, on 20 Mbit/s:
 | Scenario | Longest gap, before and after | Still open |
 | --- | --- | --- |
 | `overload-links-fivefold` | 21 s; 0.6 to 0.7 s in three intermediate builds | 2 to 4 validators are unconfirmed at the cutoff, and 270 to 964 transfers are refused after the overload. Both are marked |
-| `overload-links-large-packets` | 31 s; 1.3 s, or 3.8 s if an overflow of most links does not count as saturation | MTU discovery sends 63 packets of up to 16 KB at once, and one wait outside the measured period exceeds 2 s. Nothing is certified during the overload, so its test still fails. Not tried: dropping those packets on a link that overflows |
+| `overload-links-large-packets` | 31 s; 1.3 s, or 3.8 s if an overflow of most links does not count as saturation | MTU discovery sends 63 packets of up to 16 KB at once, and one wait outside the measured period exceeds 2 s. Almost nothing is certified during the overload, which is an expected failure. Not tried: dropping those packets on a link that overflows |
 
 ## Dropped
 

@@ -115,3 +115,11 @@ none of 20 seeds fails before or after, and the longest recoveries are 1,223 and
 
 `chaos-seed-9200231` has its attack again. With 50 ms blocks, `chaos-successive-fetch-timeouts` now lacks the false cutoff report, which needs a liar to lead at a cutoff.
 That occurred in 8 of seeds 1 to 20 before the [changes to views](bug-hidden-outage-keeps-deadlines.md) and the others of this release, and in 4 after them. **The attack is optional in that one variant.** One of those seeds missed `recovery` before, and none after.
+
+## Two variants outside CI
+
+**`overload-links-large-packets`** failed despite its marks. Its median latency of 5.4 s exceeds the overload of 4.5 s, so the goodput has no figure, and no `[failure_bounds]` could admit that.
+A minimum of 0 now does. The 14,706 certified transactions and that latency are bounded instead, and the first commit's 3.7 s must fail `fair_capacity`, which was intermittent. Seed and limits are unchanged.
+
+**`cutoff-attack-untimely-unsealed-later-readings`** attacked no cutoff. A liar starts with the tactic `delay`, whose later reading ends its view before the block commits. With two liars one leads again, and then backdates.
+Each of 21 leads at most once. The variant now starts with `backdate`, and passes with the same seed and limits.

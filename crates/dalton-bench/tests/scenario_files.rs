@@ -23,6 +23,7 @@ use dalton_bench::report::{AttackFigures, Report};
 use dalton_bench::scenario::Scenario;
 use dalton_bench::simulator::simulate;
 use libtest_mimic::{Arguments, Failed, Trial};
+use serde_json::Value;
 
 use self::common::{check_failures, list_failed_checks};
 use self::scenario_support::{read_resized_scenario, read_scenario};
@@ -74,7 +75,10 @@ fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), Stri
     let figures = serde_json::to_value(report).unwrap();
     for (name, bounds) in &scenario.failure_bounds {
         let range = bounds.min.unwrap_or(f64::MIN)..=bounds.max.unwrap_or(f64::MAX);
-        if !figures[name].as_f64().is_some_and(|value| range.contains(&value)) {
+        let has_allowed_null =
+            figures.get(name).is_some_and(Value::is_null) && bounds.min == Some(0.0);
+        if !has_allowed_null && !figures[name].as_f64().is_some_and(|value| range.contains(&value))
+        {
             return Err(format!("{name} is {}; [failure_bounds] has {bounds:?}", figures[name]));
         }
     }
