@@ -56,3 +56,15 @@ An independent model's review of that release's commits disagreed with these.
 | `isolated-leader` with 64 validators, and needless view changes with 50 ms blocks, had only marks that also pass without the bug | The first must fail, as it did in four of four seeds. The second must fail in one of 48 seeds, and did in two of six |
 
 `promise-check` had also come to accept a configuration hash with any count of recoveries. It now derives the count from the recovery blocks.
+
+## Release 0.6.0
+
+A model developer compared the scenarios, the checker and the simulator's tests with those of 0.5.0.
+
+| Eased | Now |
+| --- | --- |
+| `overlapping-one-way-partitions` lost its bounds on conflicting votes and the time error together with its mark | They are in `[expect]` |
+| The checker excused a cancelled or voided auction, and a creation in a halted market, in every scenario | Only with `[operations]` |
+| `cutoff-attack-busy-clients-later-readings` with 50 ms blocks had an eighth cutoff, so that the attack could miss one | It has seven, and all must be attacked |
+| `chaos-seed-9200231` with 64 validators bounded a recovery whose measurement the next fault ends, as an independent model tester showed | It also bounds the commit gap of 5.9 s |
+| `bare-quorum-loss-bursts`, `backlog-after-heavy-loss` with 50 ms blocks and `lossy-leader-link-six-regions` had only marks that also pass without the bug | Each must fail in one of 48 seeds. They did in 6 of 40, 4 of 6 and, with 16 validators, 2 of 6 |
