@@ -8,11 +8,12 @@ use dalton_bench::scenario::Scenario;
 use dalton_bench::simulator::simulate;
 
 /// The six links of each validator share 1 Mbit/s. The load is `burst_tx_per_s` for 1.5 s.
-fn simulate_burst(burst_tx_per_s: u32) -> Report {
+fn simulate_burst(burst_tx_per_s: u32, egress_queue_ms: u32, seed: u64) -> Report {
     let text = format!(
-        "warm_up_s = 3
+        "seed = {seed}
+         warm_up_s = 3
          duration_s = 8
-         validators = {{ count = 7, bandwidth_mbit_per_s = 1 }}
+         validators = {{ count = 7, bandwidth_mbit_per_s = 1, egress_queue_ms = {egress_queue_ms} }}
          network.topology = 'reference'
 
          [load]
@@ -61,12 +62,59 @@ fn failed_relays_and_a_failed_leader_on_slow_links_do_not_pause_commits() {
 
 #[test]
 fn a_burst_on_very_slow_links_does_not_pause_commits() {
-    assert!(simulate_burst(20).max_commit_gap_ms.unwrap() <= 2000.0);
-    let report = simulate_burst(7000);
+    assert!(simulate_burst(20, 100, 1).max_commit_gap_ms.unwrap() <= 2000.0);
+    let report = simulate_burst(7000, 100, 1);
     assert_eq!(report.failures, [""; 0]);
     let gap_ms = report.max_commit_gap_ms.unwrap();
     assert!(gap_ms <= 6000.0, "max_commit_gap_ms is {gap_ms}, which exceeds 6000");
     // This check also covers the time after the measured period, in which the backlog drains.
-    let has_pause = report.violations.iter().any(|it| it.guarantee == Guarantee::FairCapacity);
-    assert!(!has_pause, "commits paused for over 2 s");
+    assert!(!has_violation(&report, Guarantee::FairCapacity), "commits paused for over 2 s");
+}
+
+fn has_violation(report: &Report, guarantee: Guarantee) -> bool {
+    report.violations.iter().any(|violation| violation.guarantee == guarantee)
+}
+
+/// Panics at the first of 48 seeds of the burst that violates `guarantee`.
+fn assert_no_burst_seed_violates(guarantee: Guarantee, egress_queue_ms: u32) {
+    let allowed = [Guarantee::FairCapacity, Guarantee::BoundedInfluence];
+    for seed in 1..=48 {
+        let report = simulate_burst(7000, egress_queue_ms, seed);
+        let is_allowed = report.violations.iter().all(|it| allowed.contains(&it.guarantee));
+        assert!(is_allowed, "seed {seed} has another violation: {:?}", report.violations);
+        assert!(
+            !has_violation(&report, guarantee),
+            "seed {seed} violates {}",
+            guarantee.get_name()
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "violates fair_capacity")]
+fn known_issue_a_burst_on_very_slow_links_pauses_commits_in_some_seeds() {
+    assert_no_burst_seed_violates(Guarantee::FairCapacity, 100);
+}
+
+#[test]
+#[should_panic(expected = "violates bounded_influence")]
+fn known_issue_a_burst_on_very_slow_links_skips_a_close_in_some_seeds() {
+    assert_no_burst_seed_violates(Guarantee::BoundedInfluence, 100);
+}
+
+#[test]
+#[should_panic(expected = "commits paused")]
+fn known_issue_a_burst_on_very_slow_links_with_long_queues_stops_commits() {
+    for seed in 1..=8 {
+        let gap_ms = simulate_burst(7000, 400, seed).max_commit_gap_ms.unwrap_or(f64::INFINITY);
+        assert!(gap_ms <= 10_000.0, "commits paused for {gap_ms} ms in seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "accepted transfers expired")]
+fn known_issue_a_burst_on_very_slow_links_expires_accepted_transfers() {
+    let Report { certified_count, expired_count, .. } = simulate_burst(7000, 100, 1);
+    assert!(certified_count >= 1000, "certified_count is {certified_count}, which is below 1000");
+    assert!(expired_count == 0, "{expired_count} accepted transfers expired");
 }

@@ -193,3 +193,28 @@ fn run_with_archives_reports_their_lag_and_the_disk_use() {
     }
     assert_eq!(count_data_entries(&directory), 0);
 }
+
+/// The validators share one CPU. They refuse most of the bids, so not every run has a late accepted one.
+#[cfg(target_os = "linux")]
+#[test]
+#[ignore = "saturates a CPU with real-time threads, and its outcome depends on the machine"]
+#[should_panic(expected = "accepted bids are late")]
+fn known_issue_last_second_bids_that_exhaust_the_cpu_are_late() {
+    let directory = create_directory(
+        "warm_up_s = 3
+         validators.cpu_count = 1
+         auctions = [{ cutoff_s = 6, notice_s = 8 }]
+
+         [load]
+         tx_per_s = 10
+         account_count = 20_000
+         zipf_skew = 0
+         mix = [{ kind = 'bid' }]
+         segments = [{ at_s = 5, tx_per_s = 30_000 }, { at_s = 6, tx_per_s = 0 }]",
+    );
+    for _ in 0..20 {
+        let report = assert_all_certified(&create_run_command(&directory).output().unwrap());
+        let late_count = report["missed_accepted_bid_count"].as_u64().unwrap();
+        assert!(late_count == 0, "{late_count} accepted bids are late");
+    }
+}

@@ -113,6 +113,34 @@ fn known_issue_liars_change_views_of_short_blocks_in_some_seeds() {
 }
 
 #[test]
+#[should_panic(expected = "fails view_change_count")]
+fn known_issue_liars_and_lossy_validators_replace_an_honest_leader_in_some_seeds() {
+    let path = Path::new("tests/scenarios/lossy-leader-link-six-regions.toml");
+    assert_no_scenario_seed_fails(&read_resized_scenario(path, 16), &["view_change_count"]);
+}
+
+#[test]
+#[should_panic(expected = "fails fair_capacity")]
+fn known_issue_bursts_of_loss_pause_the_commits_of_a_bare_quorum_in_some_seeds() {
+    let allowed_checks = ["fair_capacity", "max_commit_gap_ms"];
+    assert_no_seed_fails("tests/scenarios/bare-quorum-loss-bursts.toml", &allowed_checks);
+}
+
+#[test]
+#[should_panic(expected = "fails fair_capacity")]
+fn known_issue_loss_of_half_the_packets_pauses_the_commits_of_short_blocks_in_some_seeds() {
+    let text = include_str!("scenarios/backlog-after-heavy-loss.toml");
+    let scenario = Scenario::parse_with_short_blocks(text).unwrap();
+    assert_no_scenario_seed_fails(&scenario, &["fair_capacity"]);
+}
+
+#[test]
+#[should_panic(expected = "fails recovery")]
+fn known_issue_slow_lossy_links_delay_the_recovery_from_a_partition_in_some_seeds() {
+    assert_no_seed_fails("tests/stalls/slow-lossy-links.toml", &["recovery"]);
+}
+
+#[test]
 fn saturated_links_confirm_every_validator_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/saturated-links.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 2..23), &[]);
