@@ -47,3 +47,6 @@ This was a regression too. A validator with an undisciplined source signs nothin
 **Test.** `bid-after-half-crashes-undisciplined-clocks.toml` had two accepted bids late, and now has two refused.
 
 **Cost.** The client must resend such a bid when the quorum returns, as with 0.5.0. A bid is still late if a disciplined validator accepted it, and its peers stop signing.
+
+**Still open.** A bid that is accepted just before half of the stake crashes is in no time vote, so it needs the cutoff vote. It is late if the holdover ends first.
+Refusal cannot help, because the outage is unknown at the admission, and a longer holdover was not tried. `bid-before-holdover-ends.toml` is expected to fail.
