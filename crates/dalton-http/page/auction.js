@@ -16,13 +16,13 @@ export const isOpen = ({ phase }) => phase.kind === "open";
 /** Returns what the state of an open auction depends on: the time, and the cutoffs that a halt moves. */
 export async function fetchMarket() {
   const [time, { statement }] = await Promise.all([fetchJson("time"), fetchJson("market/held-cutoffs")]);
-  const finalCutoffs = statement.state.answer.held_cutoffs.map((hold) => [hold.auction_id, hold.final_cutoff_ms]);
-  return { timeMs: Number(time.cluster_time_ms), finalCutoffs: new Map(finalCutoffs) };
+  const holds = statement.state.answer.held_cutoffs.map((hold) => [hold.auction_id, hold]);
+  return { timeMs: Number(time.cluster_time_ms), holds: new Map(holds) };
 }
 
 /** Returns when an open auction closes, or null while a halt holds its cutoff. */
-export const findClosingTime = ({ summary: { id, cutoff_ms } }, { finalCutoffs }) =>
-  (finalCutoffs.has(id) ? finalCutoffs.get(id) : cutoff_ms);
+export const findClosingTime = ({ summary: { id, cutoff_ms } }, { holds }) =>
+  (holds.get(id)?.is_held ? holds.get(id).final_cutoff_ms : cutoff_ms);
 
 /** Only an open auction needs `market`. */
 export function getPhaseName(auction, market) {
@@ -36,15 +36,18 @@ export const createPhaseBadge = (name) => createBadge(formatName(name), PHASE_CL
 const formatOptional = (value, format) => (value === null || value === undefined ? "None" : format(value));
 const formatSeconds = (durationMs) => `${(Number(durationMs) / 1000).toLocaleString("en-US")} s`;
 
+function describeFinalCutoff({ final_cutoff_ms, is_held }) {
+  if (final_cutoff_ms !== null) return formatTime(final_cutoff_ms);
+  return is_held ? "After the market resumes" : "Later only if the halt lasts until about the cutoff";
+}
+
 function listStateFields({ summary, terms, phase, extension_count }, market) {
   const fields = {
     "Cutoff": formatTime(summary.cutoff_ms),
     "Bids, withdrawn ones included": formatCount(summary.bid_count),
   };
-  const finalMs = market?.finalCutoffs.get(summary.id);
-  if (phase.kind === "open" && finalMs !== undefined) {
-    fields["Final cutoff"] = finalMs === null ? "Later only if the halt lasts until about the cutoff" : formatTime(finalMs);
-  }
+  const hold = market?.holds.get(summary.id);
+  if (phase.kind === "open" && hold) fields["Final cutoff"] = describeFinalCutoff(hold);
   if (extension_count) fields["Extensions"] = formatCount(extension_count);
   if (phase.kind === "voided") fields["Voided"] = formatName(phase.reason);
   if (summary.closing) {

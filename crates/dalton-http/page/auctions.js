@@ -53,7 +53,7 @@ async function showAuctions() {
     getElement("auction-list").replaceChildren(...items);
   }
   const closingMs = selected && findClosingTime(selected, market);
-  const details = JSON.stringify([selected, closingMs, innerWidth, getElement("token").value]);
+  const details = JSON.stringify([selected, selected && market.holds.get(selected.summary.id), innerWidth, getElement("token").value]);
   if (details === shownDetails) return;
   shownDetails = details;
   const section = getElement("auction");

@@ -12,13 +12,15 @@ use crate::{
 /// has fewer than this many events beyond one per bid.
 pub const MAX_RECORDED_REFUSALS: u64 = 1 << 14;
 
-/// An open auction that will not close at its current cutoff, because of a halt of the market.
+/// An open auction whose cutoff a halt of the market moves, or moves if it lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct CutoffHold {
     pub auction_id: AuctionId,
     /// Absent until the market resumes. The cutoff moves there when a block reaches the current one.
     pub final_cutoff_ms: Option<Timestamp>,
+    /// Whether the cutoff moves even if the market resumes now. Otherwise that depends on the halt's end.
+    pub is_held: bool,
 }
 
 /// The plaintext of a sealed bid.

@@ -97,9 +97,10 @@ impl Market {
     /// In ascending order of the current cutoff.
     pub fn list_cutoff_holds(&self) -> Vec<CutoffHold> {
         let create_hold = |&(_, auction_id): &AuctionKey| {
-            let held =
-                self.halt.held_cutoffs.get(&auction_id).filter(|_| self.halt.start_ms.is_none());
-            CutoffHold { auction_id, final_cutoff_ms: held.and_then(|held| held.final_ms) }
+            let held = self.halt.held_cutoffs.get(&auction_id);
+            let final_cutoff_ms =
+                held.and_then(|held| held.final_ms).filter(|_| self.halt.start_ms.is_none());
+            CutoffHold { auction_id, final_cutoff_ms, is_held: held.is_some() }
         };
         self.open_books
             .keys()

@@ -318,11 +318,18 @@ fn lender_without_funds_rolls_over_after_a_halt_across_the_cutoff_and_a_restart(
     let get_hold = || workspace.run_json(0, &format!("auction show {id}"))["cutoff_hold"].take();
     assert!(get_hold().is_null());
     workspace.run_json(0, "market halt --key operator.key");
-    assert_eq!(get_hold(), serde_json::json!({ "auction_id": id, "final_cutoff_ms": null }));
-    assert!(workspace.run_text(0, &format!("auction show {id}")).contains("Cutoff held"));
+    let assert_hold = |is_held: bool, label: &str| {
+        let expected =
+            serde_json::json!({ "auction_id": id, "final_cutoff_ms": null, "is_held": is_held });
+        assert_eq!(get_hold(), expected);
+        let text = workspace.run_text(0, &format!("auction show {id}"));
+        assert!(text.contains(label) && text.contains("only if") != is_held, "{text}");
+    };
+    assert_hold(false, "Market halted");
     restart_with_clock_offset(&mut testnet, Duration::from_secs(3 * 3600));
     let creation = workspace.run_json(3, &format!("{create} --cutoff +1h --maturity +2h"));
     assert_eq!(creation["result"], "market_halted");
+    assert_hold(true, "Cutoff held");
     workspace.run_json(0, "market resume --key operator.key");
     // This skips the wait for the final cutoff.
     restart_with_clock_offset(&mut testnet, Duration::from_secs(3 * 3600 + 60));

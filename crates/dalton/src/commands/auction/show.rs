@@ -119,11 +119,11 @@ async fn describe_unfinished_auction(
                 Some(final_ms) => {
                     format!("a halt has ended, and it moves to {}", format_time(final_ms))
                 }
-                None => {
-                    "the market is halted; it moves only if the halt lasts until about then".into()
-                }
+                None if hold.is_held => "it moves until after the market resumes".into(),
+                None => "the cutoff moves only if the halt lasts until about then".into(),
             };
-            report.add_field("Cutoff held", text, "cutoff_hold", hold);
+            let label = if hold.is_held { "Cutoff held" } else { "Market halted" };
+            report.add_field(label, text, "cutoff_hold", hold);
         }
         let (cutoff_ms, safe_lead) = (auction.summary.cutoff_ms, client.measure_safe_lead().await?);
         let now_ms = client.get_cluster_time().await?;
