@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_client::approvals::OperationFile;
+use dalton_client::approvals::{ApprovalError, OperationFile};
 use dalton_client::protocol::decode_submission;
 use dalton_types::{
     AccountSigner, Digest, Domain, PrivateKey, PublicKey, SignatureScheme, Signer, Timestamp,
@@ -14,6 +14,7 @@ use pyo3::prelude::*;
 use crate::encoding::{format_json, parse_json};
 use crate::errors::{to_format_error, to_verification_error};
 use crate::fork_guard::GuardedKey;
+use crate::verifier::Verifier;
 
 #[pyclass(frozen)]
 pub struct SigningKey(pub AccountSigner);
@@ -44,9 +45,19 @@ impl SigningKey {
         Self(AccountSigner { account: PublicKey(account), ..self.0.clone() })
     }
 
-    fn add_approval(&self, python: Python<'_>, file: &str) -> PyResult<String> {
+    fn add_approval(
+        &self,
+        python: Python<'_>,
+        file: &str,
+        verifier: Option<&Verifier>,
+    ) -> PyResult<String> {
         let mut file: OperationFile = parse_json(file)?;
-        self.run_signing(python, || file.add_approval(&self.0))?;
+        let trusted = verifier.map(|verifier| &verifier.configurations);
+        let result = self.run_signing(python, || file.add_approval(&self.0, trusted));
+        result.map_err(|error| match error.downcast::<ApprovalError>() {
+            Ok(refusal) => to_format_error(refusal),
+            Err(error) => error.into(),
+        })?;
         Ok(format_json(file))
     }
 

@@ -22,6 +22,7 @@ pub enum Lookup {
     Account { public_key: PublicKey },
     Auction { auction_id: AuctionId },
     CurrentAuction { auction_id: AuctionId },
+    AuctionProof { auction_id: AuctionId },
     AccountProfile { account: PublicKey },
     MoneySupply,
     UpgradeState,
@@ -55,6 +56,9 @@ impl Lookup {
             }
             Self::CurrentAuction { auction_id } => {
                 format_json(client.find_sealed_auction(auction_id).await?)
+            }
+            Self::AuctionProof { auction_id } => {
+                format_json(client.prove_sealed_auction(auction_id).await?)
             }
             Self::AccountProfile { account } => {
                 format_json(client.get_account_profile(account).await?.value)

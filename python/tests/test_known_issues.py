@@ -1,7 +1,6 @@
 """Open bugs. Only `pytest.fail` is an expected failure, so a failed assertion fails the run."""
 
 from collections.abc import Iterable
-from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -11,17 +10,14 @@ from dalton_ledger import (
     Client,
     Committed,
     Expired,
-    FormatError,
     Transaction,
     UnavailableError,
 )
-from dalton_ledger.bids import seal_proposed_bid
 from dalton_ledger.operations import AnnounceAuction, SubmitBid, Transfer
 
 from .cluster import BID, DAY_MS, Cluster, start_cluster, wait_until
 from .proxy import Request, connect_through_proxies
 from .readers import connect_reader, prune_history, settle_auction, wait_for_archives
-from .test_exchange import G1_GENERATOR
 from .test_private_reads import connect_through_buffering_proxy
 
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
@@ -169,16 +165,3 @@ def test_known_issue_lying_archive_causes_a_request_for_each_line(tmp_path: Path
             wait_until(read_statement)
     if page_count >= line_count:
         pytest.fail(f"{line_count} lines take {page_count} pages")
-
-
-@expect_failure(reason="an approver has no connection, and so lacks the auction's sealing key")
-def test_known_issue_bid_that_is_sealed_to_another_key_is_approved(
-    cluster: Cluster, client: Client
-) -> None:
-    auction = client._find_terms(cluster.create_auction(client, DAY_MS // 7))
-    auction = replace(auction, sealing_key=bytes.fromhex(G1_GENERATOR))
-    bid, disclosure = seal_proposed_bid(cluster.alice, client.verifier.chain_id, auction, BID)
-    file = replace(client.propose_operation(cluster.alice.account, bid), bid_disclosure=disclosure)
-    with suppress(FormatError):
-        file.with_approval(cluster.alice)
-        pytest.fail("the owner approves a bid that the ledger opens as malformed")

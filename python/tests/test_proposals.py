@@ -15,11 +15,13 @@ from dalton_ledger import (
     Undetermined,
 )
 from dalton_ledger.auctions import BidContent
+from dalton_ledger.bids import seal_proposed_bid
 from dalton_ledger.operations import RotateKey, SubmitBid
 
 from .cluster import BID, DAY_MS, Cluster, create_terms, wait_until
 from .readers import register_account, wait_for_validators
 from .test_commands import run_process
+from .test_exchange import G1_GENERATOR
 
 
 def test_approver_sees_the_amount_and_rate_of_a_bid(
@@ -64,6 +66,42 @@ def test_bid_with_an_invalid_timelock_is_not_approved(cluster: Cluster, client: 
         replace(file, proposal=proposal).with_approval(cluster.alice)
 
 
+def test_bid_that_is_sealed_to_another_key_is_not_approved(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    auction_id = cluster.create_auction(client, DAY_MS // 7)
+    honest_file = client.propose_bid(cluster.alice, auction_id, BID)
+    proof = honest_file.auction_proof
+    assert proof is not None
+    auction = replace(proof.auction, sealing_key=bytes.fromhex(G1_GENERATOR))
+    bid, disclosure = seal_proposed_bid(cluster.alice, client.verifier.chain_id, auction, BID)
+    file = replace(client.propose_operation(cluster.alice.account, bid), bid_disclosure=disclosure)
+    other_file = client.propose_bid(cluster.alice, cluster.create_auction(client, DAY_MS // 9), BID)
+    repeated_signer = replace(proof, signatures=proof.signatures[:1] * 4)
+    cases = [
+        (replace(file, auction_proof=proof), "sealed to another key"),
+        (file, "no auction_proof"),
+        (replace(file, auction_proof=replace(proof, auction=auction)), "no auction_proof"),
+        (replace(honest_file, auction_proof=other_file.auction_proof), "no auction_proof"),
+        (replace(honest_file, auction_proof=repeated_signer), "no auction_proof"),
+    ]
+    key_option = "--key", cluster.directory / "alice.key"
+    for index, (refused_file, message) in enumerate(cases):
+        with pytest.raises(FormatError, match=message):
+            refused_file.with_approval(cluster.alice, client.verifier)
+        refused_file.save(tmp_path / str(index))
+        for options in (), (*key_option, "-oapproval"):
+            process = run_process(cluster, tmp_path, "transaction", "approve", str(index), *options)
+            assert (process.returncode, message in process.stderr) == (1, True), process
+    with pytest.raises(FormatError, match="verifier"):
+        honest_file.with_approval(cluster.alice)
+
+    honest_file.save(tmp_path / "bid")
+    arguments = "transaction", "approve", "bid", *key_option, "-oapproval"
+    assert run_process(cluster, tmp_path, *arguments).returncode == 0
+    assert client.execute_proposal(OperationFile.load(tmp_path / "approval")).result == "bid_in_time"
+
+
 def test_ledger_opens_a_proposed_bid_to_the_disclosed_content(
     cluster: Cluster, client: Client
 ) -> None:
@@ -72,7 +110,7 @@ def test_ledger_opens_a_proposed_bid_to_the_disclosed_content(
             terms = create_terms(client.get_time_ms() + notice_ms)
             auction_id = client.create_auction(cluster.operator, terms)
             file = client.propose_bid(cluster.alice, auction_id, BID)
-            client.execute_proposal(file.with_approval(cluster.alice))
+            client.execute_proposal(file.with_approval(cluster.alice, client.verifier))
         except TransactionError:
             continue
         break

@@ -1,15 +1,20 @@
 //! The file in which an account's owners pass on a proposal and their approvals.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use dalton_sealing::{BidSealer, SEALED_BID_BYTES, SealedBid, SealingError, derive_proposal_seed};
 use dalton_types::{
-    AuctionId, BidContent, BidSigner, ChainContext, ChainId, Digest, Domain, KeySignature,
-    Operation, OperationProposal, PublicKey, Refusal, SealingKey, SignatureCheck, Signer,
+    AuctionId, BidContent, BidSigner, CertificateError, ChainContext, ChainId, ConfigurationProof,
+    Digest, Domain, Height, KeySignature, MAX_VALIDATOR_COUNT, Operation, OperationProposal,
+    PublicKey, Refusal, SealedAuction, SealingKey, Signature, SignatureCheck, Signer,
+    ValidatorIndex, ValidatorMask,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::SharedConfigurations;
 use crate::files::{FileError, PRIVATE_MODE, load_json, name_file, save_json};
+use crate::protocol::{StateAnswer, StateQuery, Statement};
 
 pub const OPERATION_FILE_VERSION: u8 = 1;
 
@@ -21,6 +26,46 @@ pub struct OperationFile {
     pub approvals: Vec<KeySignature>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bid_disclosure: Option<BidDisclosure>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub auction_proof: Option<AuctionProof>,
+}
+
+/// The validators' answer to [`StateQuery::SealedAuction`]. An auction never changes its sealing key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuctionProof {
+    pub auction: SealedAuction,
+    pub height: Height,
+    pub signatures: Vec<StatementSignature>,
+    /// From genesis to the configuration of the signers.
+    pub configurations: Arc<[ConfigurationProof]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StatementSignature {
+    pub validator: ValidatorIndex,
+    pub signature: Signature,
+}
+
+impl AuctionProof {
+    /// Counts stake in the latest configuration, as a lookup does, because retired keys may have leaked.
+    pub fn verify(&self, trusted: &SharedConfigurations) -> Result<(), ApprovalError> {
+        trusted.append_proofs(&self.configurations)?;
+        let context = trusted.get_latest();
+        let statement = Statement::State {
+            query: StateQuery::SealedAuction(self.auction.summary.id),
+            height: self.height,
+            answer: StateAnswer::SealedAuctions(vec![self.auction]),
+        };
+        let signers: ValidatorMask = (self.signatures.iter().take(MAX_VALIDATOR_COUNT))
+            .filter(|it| context.verify_message(it.validator, &statement, it.signature))
+            .map(|it| it.validator)
+            .collect();
+        let set = &context.validators;
+        let is_witnessed = set.sum_stake(signers.iter_indexes()) >= set.get_witness_stake();
+        is_witnessed.then_some(()).ok_or(ApprovalError::UnprovenAuction)
+    }
 }
 
 /// Opens the bids that one key proposes for one account in one auction.
@@ -67,6 +112,20 @@ pub enum ApprovalError {
          unknown; propose it with `dalton auction bid --propose` or Python's `propose_bid`"
     )]
     UndisclosedBid,
+    #[error(
+        "the file has no auction_proof of the bid's auction that more than f stake of the current \
+         validators has signed, so the sealing key is unknown; propose the bid again"
+    )]
+    UnprovenAuction,
+    #[error("the file's auction_proof is invalid: {0}")]
+    InvalidConfiguration(#[from] CertificateError),
+    #[error(
+        "the bid is sealed to another key than the auction's, {0}, so it would open as malformed \
+         and still replace its earlier version"
+    )]
+    WrongSealingKey(SealingKey),
+    #[error("approving a sealed bid needs the chain's verifier, which checks its sealing key")]
+    MissingVerifier,
 }
 
 impl OperationFile {
@@ -76,6 +135,7 @@ impl OperationFile {
             proposal,
             approvals: Vec::new(),
             bid_disclosure: None,
+            auction_proof: None,
         }
     }
 
@@ -124,9 +184,34 @@ impl OperationFile {
         }
     }
 
-    /// Refuses a sealed bid that [`Self::open_bid`] cannot open.
-    pub fn add_approval(&mut self, signer: &dyn Signer) -> std::io::Result<()> {
-        self.open_bid().map_err(std::io::Error::other)?;
+    /// Fails for a sealed bid unless the ledger will open it to the result of [`Self::open_bid`].
+    /// No other operation needs `trusted`.
+    pub fn verify_bid(&self, trusted: Option<&SharedConfigurations>) -> Result<(), ApprovalError> {
+        let (Some(_), Some(disclosure), &Operation::Bid { auction_id, .. }) =
+            (self.open_bid()?, self.bid_disclosure, &self.proposal.operation)
+        else {
+            return Ok(());
+        };
+        let trusted = trusted.ok_or(ApprovalError::MissingVerifier)?;
+        if trusted.get_latest().chain_id != self.proposal.chain_id {
+            return Err(ApprovalError::WrongChain);
+        }
+        let proof = self.auction_proof.as_ref().filter(|it| it.auction.summary.id == auction_id);
+        let proof = proof.ok_or(ApprovalError::UnprovenAuction)?;
+        proof.verify(trusted)?;
+        let sealing_key = proof.auction.sealing_key;
+        (disclosure.sealing_key == sealing_key)
+            .then_some(())
+            .ok_or(ApprovalError::WrongSealingKey(sealing_key))
+    }
+
+    /// Refuses a sealed bid that fails [`Self::verify_bid`].
+    pub fn add_approval(
+        &mut self,
+        signer: &dyn Signer,
+        trusted: Option<&SharedConfigurations>,
+    ) -> std::io::Result<()> {
+        self.verify_bid(trusted).map_err(std::io::Error::other)?;
         let digest = self.proposal.compute_digest();
         self.insert_approval(KeySignature::try_sign(signer, Domain::Proposal, &digest)?);
         Ok(())

@@ -9,7 +9,7 @@ use dalton_types::{
 };
 use tokio::time::Instant;
 
-use crate::approvals::BidDisclosure;
+use crate::approvals::{AuctionProof, BidDisclosure, StatementSignature};
 use crate::protocol::{AuctionCursor, PAGE_LENGTH, Query, StateAnswer, StateQuery, Statement};
 use crate::{Client, LookupError, StateAtHeight};
 
@@ -40,7 +40,8 @@ pub fn seal_bids(
     Ok(bids.iter().map(|bid| seal_bid(&sealer, auction_id, bid)).collect())
 }
 
-/// Acts as [`seal_bids`], for proposals. Their files need the disclosure, or no owner approves them.
+/// Acts as [`seal_bids`], for proposals. Their files need the disclosure and the result of
+/// [`Client::prove_sealed_auction`], or no owner approves them.
 pub fn seal_proposed_bids(
     bidder: &dyn BidSigner,
     chain_id: ChainId,
@@ -93,11 +94,47 @@ impl Client {
         &self,
         auction_id: AuctionId,
     ) -> Result<Option<SealedAuction>, LookupError> {
-        if let Some(auction) = self.get_sealed_auction(auction_id).await?.value {
-            return Ok(Some(auction));
+        self.confirm_absence(|| async { Ok(self.get_sealed_auction(auction_id).await?.value) })
+            .await
+    }
+
+    /// As [`Self::find_sealed_auction`], with the signatures that let another party verify it offline.
+    pub async fn prove_sealed_auction(
+        &self,
+        auction_id: AuctionId,
+    ) -> Result<Option<AuctionProof>, LookupError> {
+        let look_up_proof = || async {
+            let (validators, mut signatures) = (self.get_validators(), Vec::new());
+            let height = *validators.find_recent_heights().await?.end();
+            let query = Query::State { query: StateQuery::SealedAuction(auction_id), height };
+            let auction = match validators.collect_signatures(query, &mut signatures).await? {
+                Ok(Statement::State { answer: StateAnswer::SealedAuctions(mut list), .. }) => {
+                    list.pop()
+                }
+                result => return result.err().map(Err),
+            };
+            let Some(auction) = auction else { return Some(Ok(None)) };
+            let signatures = (signatures.into_iter())
+                .map(|(validator, signature)| StatementSignature { validator, signature })
+                .collect();
+            let configurations = validators.configurations.get_chain().get_proofs().clone();
+            let proof = AuctionProof { auction, height, signatures, configurations };
+            // It fails if the signers have changed since they answered.
+            proof.verify(&validators.configurations).ok().map(|()| Ok(Some(proof)))
+        };
+        self.confirm_absence(|| self.retry_state_lookup(look_up_proof)).await
+    }
+
+    /// Repeats a lookup that finds nothing, after a block later than this call.
+    async fn confirm_absence<T, F: Future<Output = Result<Option<T>, LookupError>>>(
+        &self,
+        look_up_value: impl Fn() -> F,
+    ) -> Result<Option<T>, LookupError> {
+        if let Some(value) = look_up_value().await? {
+            return Ok(Some(value));
         }
         self.get_block_at(self.get_cluster_time().await?).await?;
-        Ok(self.get_sealed_auction(auction_id).await?.value)
+        look_up_value().await
     }
 
     /// Lists every sealed auction that the ledger holds throughout the call, latest cutoff first.

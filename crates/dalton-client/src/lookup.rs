@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use dalton_types::{
-    ChainContext, Digest, Height, TransactionId, ValidatorIndex, ValidatorMask, ValidatorStatus,
+    ChainContext, Digest, Height, Signature, TransactionId, ValidatorIndex, ValidatorMask,
+    ValidatorStatus,
 };
 
 use crate::gather::GapPolicy;
@@ -130,9 +131,22 @@ impl Validators {
     }
 
     pub async fn look_up_signed_statement(self: &Arc<Self>, query: Query) -> Attempt<Statement> {
+        self.collect_signatures(query, &mut Vec::new()).await
+    }
+
+    /// Acts as [`Self::look_up_signed_statement`], and appends the signature of each reply, whatever
+    /// its statement.
+    pub async fn collect_signatures(
+        self: &Arc<Self>,
+        query: Query,
+        signatures: &mut Vec<(ValidatorIndex, Signature)>,
+    ) -> Attempt<Statement> {
         let mut tally = StatementTally::new(self);
         let verify_reply = |index, reply| match reply {
-            Reply::Signed(signed) => tally.add_statement((index, query), *signed),
+            Reply::Signed(signed) => {
+                signatures.push((index, signed.signature));
+                tally.add_statement((index, query), *signed)
+            }
             _ => Err(UNEXPECTED_REPLY),
         };
         // A height that is no longer retained only means that this attempt was slow.

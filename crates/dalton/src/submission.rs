@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use dalton_client::approvals::{BidDisclosure, OperationFile};
+use dalton_client::approvals::{AuctionProof, BidDisclosure, OperationFile};
 use dalton_client::files::{self, CertificateFile};
 use dalton_client::load_signer;
 use dalton_client::{
@@ -67,6 +67,7 @@ pub struct Session {
     pub assumed_time_ms: Option<Timestamp>,
     /// For the files of `--propose`.
     pub bid_disclosure: Option<BidDisclosure>,
+    pub auction_proof: Option<AuctionProof>,
     /// See [`Self::sign_in_advance`].
     signed_transactions: Vec<Transaction>,
     arguments: SubmissionArguments,
@@ -169,6 +170,7 @@ impl SubmissionArguments {
             client,
             assumed_time_ms: None,
             bid_disclosure: None,
+            auction_proof: None,
             signed_transactions: Vec::new(),
             arguments: self,
             output,
@@ -379,8 +381,11 @@ impl Session {
     }
 
     fn save_proposal(&self, proposal: OperationProposal, path: &Path) -> Result<Report> {
-        let file =
-            OperationFile { bid_disclosure: self.bid_disclosure, ..OperationFile::new(proposal) };
+        let file = OperationFile {
+            bid_disclosure: self.bid_disclosure,
+            auction_proof: self.auction_proof.clone(),
+            ..OperationFile::new(proposal)
+        };
         file.verify(self.client.get_context())?;
         let mut report = describe_proposal(&file)?;
         file.save(path)?;

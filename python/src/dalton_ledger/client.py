@@ -51,7 +51,7 @@ from .outcomes import (
     is_failure,
     parse_outcomes,
 )
-from .proposals import OperationFile, OperationProposal
+from .proposals import AuctionProof, OperationFile, OperationProposal
 from .statements import AccountStream, Statement, parse_line
 from .transactions import DeferredTransaction, Transaction
 from .verifier import Verifier
@@ -283,7 +283,8 @@ class Client:
         auction = self._find_terms(auction_id)
         operation, disclosure = seal_proposed_bid(key, self.verifier.chain_id, auction, bid)
         file = self.propose_operation(key.account, operation, lifetime_ms=lifetime_ms)
-        return replace(file, bid_disclosure=disclosure)
+        proof = self._fetch_value(AuctionProof, "auction_proof", auction_id=format_key(auction_id))
+        return replace(file, bid_disclosure=disclosure, auction_proof=proof)
 
     @share_deadline
     def execute_proposal(self, file: OperationFile, *other_files: OperationFile) -> Committed:

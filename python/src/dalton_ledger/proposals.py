@@ -5,11 +5,13 @@ from dataclasses import dataclass, field
 from typing import Self
 
 from . import _native
-from .auctions import BidContent
-from .codec import U8, U64, Bytes16, Bytes32, Bytes48, Bytes64, format_json, from_json, parse_json
+from .auctions import BidContent, SealedAuction
+from .chain import ConfigurationProof
+from .codec import U8, U16, U64, Bytes16, Bytes32, Bytes48, Bytes64, format_json, from_json, parse_json
 from .crypto import PrivateKey
 from .files import FilePath, load_file
 from .operations import Operation
+from .verifier import Verifier
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,22 @@ class BidDisclosure:
 
 
 @dataclass(frozen=True)
+class StatementSignature:
+    validator: U16
+    signature: Bytes64
+
+
+@dataclass(frozen=True)
+class AuctionProof:
+    """The validators' signed statement of an auction, and so of its sealing key."""
+
+    auction: SealedAuction
+    height: U64
+    signatures: tuple[StatementSignature, ...]
+    configurations: tuple[ConfigurationProof, ...]
+
+
+@dataclass(frozen=True)
 class OperationFile:
     """A proposal and its approvals so far, as `dalton transaction approve` stores them."""
 
@@ -43,6 +61,7 @@ class OperationFile:
     approvals: tuple[KeySignature, ...] = ()
     version: U8 = 1
     bid_disclosure: BidDisclosure | None = None
+    auction_proof: AuctionProof | None = None
 
     @classmethod
     def load(cls, path: FilePath) -> Self:
@@ -56,7 +75,11 @@ class OperationFile:
         content = json.loads(_native.open_proposed_bid(format_json(self)))
         return None if content is None else from_json(BidContent, content)
 
-    def with_approval(self, key: PrivateKey) -> Self:
-        """Needs no connection. Check `proposal` and `open_bid` first."""
-        self.open_bid()
-        return parse_json(type(self), key._key.add_approval(format_json(self)))
+    def with_approval(self, key: PrivateKey, verifier: Verifier | None = None) -> Self:
+        """Needs no connection. Check `proposal` and `open_bid` first.
+
+        A sealed bid needs `verifier`. It raises `FormatError` unless `auction_proof` shows that the
+        bid is sealed to its auction's key.
+        """
+        native_verifier = None if verifier is None else verifier._native
+        return parse_json(type(self), key._key.add_approval(format_json(self), native_verifier))

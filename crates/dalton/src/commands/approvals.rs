@@ -1,15 +1,16 @@
 //! `transaction approve` and `transaction submit`.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::approvals::OperationFile;
-use dalton_client::{SubmitOptions, files, load_signer};
+use dalton_client::{SharedConfigurations, SubmitOptions, load_signer};
 use dalton_types::{ChainContext, Operation};
 
 use super::update_check::check_update;
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, load_newest_checkpoint};
 use crate::format::{describe_proposal, format_path, format_time};
 use crate::output::{Output, Report, record_submission};
 use crate::runtime::Interrupts;
@@ -53,14 +54,16 @@ fn load_verified_file(path: &Path, context: &ChainContext) -> Result<OperationFi
 
 impl ApproveArguments {
     pub fn run(self) -> Result<Report> {
-        let (_, context) = files::load_genesis(&self.genesis)?;
+        let context = Arc::new(load_newest_checkpoint(&self.genesis)?.1);
+        let trusted = SharedConfigurations::new(context.clone());
         let mut file = load_verified_file(&self.file, &context)?;
         let Some((key, path)) = self.key.zip(self.output) else {
+            file.verify_bid(Some(&trusted))?;
             let mut report = describe_proposal(&file)?;
             report.text += "\nNothing is signed. To sign it, add --key and --output.";
             return Ok(report);
         };
-        file.add_approval(&load_signer(&key, None)?)?;
+        file.add_approval(&load_signer(&key, None)?, Some(&trusted))?;
         file.verify(&context)?;
         file.save(&path)?;
         let mut report = describe_proposal(&file)?;

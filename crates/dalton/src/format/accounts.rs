@@ -49,9 +49,8 @@ pub fn describe_proposal(file: &OperationFile) -> Result<Report, ApprovalError> 
             text += &format_field("Limit", format!("{amount} for {bidder}"));
         }
     }
-    if let Some((content, disclosure)) = content.zip(file.bid_disclosure) {
+    if let Some(content) = content {
         text += &format_field("Sealed", format_bid_content(content));
-        text += &format_field("Sealing key", disclosure.sealing_key);
     } else if matches!(proposal.operation, Operation::Bid { .. }) {
         text += &format_field(
             "WARNING",

@@ -98,6 +98,10 @@ impl BidArguments {
             print_sheet_notices(output, sheet, &placed_bids);
         }
         let (chain_id, is_proposing) = (client.get_context().chain_id, session.is_proposing());
+        if is_proposing {
+            session.auction_proof =
+                session.run_lookup(client.prove_sealed_auction(auction_id)).await?;
+        }
         let sealed_bids = bids.clone();
         let seal = move |key| match is_proposing {
             true => seal_proposed_bids(&key, chain_id, &auction, &sealed_bids)
