@@ -6,12 +6,12 @@ from tampering import assert_detected, find_event, replace_block, replace_event
 
 from promise_check.checks import availability, cutoffs
 from promise_check.checks.auction_model import GUARD_MS, Book, add_dropped_bid_owners
-from promise_check.checks.ledger_model import LedgerModel
-from promise_check.evidence import Evidence, Submission
+from promise_check.checks.ledger_model import LedgerModel, replay_chain
+from promise_check.evidence import Evidence, Sighting, Submission
 from promise_check.faults import Fault
 from promise_check.formats.auctions import CloseStatus
 from promise_check.formats.events import AuctionChange
-from promise_check.formats.transactions import Bid, Result, Transaction
+from promise_check.formats.transactions import Bid, Refusal, Result, Transaction
 
 
 def find_complete_auction(recording: Evidence) -> AuctionChange:
@@ -160,3 +160,31 @@ def test_bid_is_droppable_only_after_it_loses_its_authority(recording: Evidence)
     assert not model.may_drop_bid(bid, replace(header, time_ms=header.time_ms - 1))
     assert not model.may_drop_bid(replace(bid, signers=frozenset([b"never added"])), header)
     assert not model.may_drop_bid(replace(bid, id=position.entry.id), header)
+
+
+def test_only_a_validator_that_can_have_admitted_a_bid_before_a_block_can_drop_it_there(
+    recording: Evidence,
+) -> None:
+    auction = next(iter(replay_chain(recording).sealed.auctions.values()))
+    certified, sender = recording.blocks[-1].certified, b"bidder"
+    time_ms = certified.header.time_ms
+    bid_id = (time_ms + 2500).to_bytes(8) + bytes(32)
+    bid = Transaction(bid_id, sender, Bid(auction.id, 0, 0, b""), frozenset([sender]))
+    submissions = [
+        Submission(0, time_ms + 9, bid),
+        Submission(1, time_ms + 11, bid),
+        Submission(2, time_ms + 9, bid, Refusal.UNAVAILABLE),
+        Submission(3, time_ms + 9, bid, Refusal.OVERLOADED, accepted_ms=time_ms + 10),
+    ]
+    evidence = replace(
+        recording,
+        submissions=submissions,
+        sightings=[Sighting(0, time_ms + 10, certified)],
+        account_keys=[(sender, recording.account_keys[0][1])],
+    )
+    model = LedgerModel(evidence)
+    model.sealed.open_auctions.append(auction)
+    model.accounts.get_profile(sender).is_frozen = True
+    model.accounts.record_profile(sender, time_ms)
+    model.record_possible_drops(certified.header)
+    assert model.sealed.first_drop_heights[auction.id].keys() == {0, 3}

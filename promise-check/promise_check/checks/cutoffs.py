@@ -48,6 +48,7 @@ def check_close_status(evidence: Evidence) -> Verdict:
         if isinstance(event, AuctionChange) and event.auction.summary.closing_height is not None:
             auction = event.auction
             expected = statuses.get(auction.terms.cutoff_ms, CloseStatus.MISSED)
+            # `auction_lifecycle` compares these validators with the model's.
             expected = limit_close_status(expected, auction.summary.unconfirmed_validators)
             names[auction.id] = expected.name.lower()
             verdict.add_case(

@@ -39,7 +39,6 @@ from ..formats.transactions import (
     CreditLimits,
     MarketControl,
     Postponement,
-    Refusal,
     Registration,
     Repayment,
     Result,
@@ -71,14 +70,17 @@ class LedgerModel:
         self.accounts = AccountModel(evidence.genesis.recovery_delay_ms)
         self.unauthorized_ids: set[bytes] = set()
         self.sealed = AuctionModel(self.balances, evidence.plaintexts)
-        # Each with a validator that may have admitted it, and the earliest time of its block.
+        self.first_seen_ms = {
+            item.certified.header: item.received_ms for item in evidence.first_sightings
+        }
+        # Each with a validator that may have admitted it, and the time of its submission.
         self.droppable_bids = [
-            (item.content, item.validator, item.sent_ms - evidence.tolerance_ms - DROP_MARGIN_MS)
+            (item.content, item.validator, item.sent_ms)
             for item in evidence.submissions
             if isinstance(item.content, Transaction)
             and isinstance(item.content.operation, Bid)
             and item.content.sender in evidence.random_accounts
-            and item.refusal != Refusal.UNAUTHORIZED
+            and (item.refusal is None or item.accepted_ms is not None)
         ]
         self.books: dict[bytes, Book] = {}
         self.open_books: list[Book] = []
@@ -142,9 +144,15 @@ class LedgerModel:
     def record_possible_drops(self, header: Header) -> None:
         """Must be called after the block's transactions."""
         open_ids = {auction.id for auction in self.sealed.open_auctions}
-        for transaction, validator, first_ms in self.droppable_bids:
+        # A block holds no bid that was sent after the recorder had seen it committed.
+        last_sent_ms = min(
+            self.first_seen_ms.get(header, math.inf),
+            header.time_ms + self.evidence.tolerance_ms + DROP_MARGIN_MS,
+        )
+        for transaction, validator, sent_ms in self.droppable_bids:
             if (
-                first_ms <= header.time_ms <= get_expiry_ms(transaction.id)
+                sent_ms <= last_sent_ms
+                and header.time_ms <= get_expiry_ms(transaction.id)
                 and isinstance(bid := transaction.operation, Bid)
                 and bid.auction_id in open_ids
                 and self.may_drop_bid(transaction, header)
