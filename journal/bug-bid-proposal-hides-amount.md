@@ -12,8 +12,7 @@ The bid key alone would not do, because nothing ties it to the timelock.
 
 **Tests.** In `test_proposals.py`: `test_approver_sees_the_amount_and_rate_of_a_bid`, which was an expected failure, `test_disclosure_opens_no_other_bid` and `test_ledger_opens_a_proposed_bid_to_the_disclosed_content`.
 
-**What remains.** A second independent model tester used that malformed result: as an amendment it ends the account's valid bid. An invalid timelock is now refused too (`test_bid_with_an_invalid_timelock_is_not_approved`), and `approve` shows the sealing key.
-Only a lookup could compare it with the auction's, and a check at the submission would not bind a proposer who submits: `test_known_issue_bid_that_is_sealed_to_another_key_is_approved`.
+**A malformed bid.** A second independent model tester used that malformed result: as an amendment it ends the account's valid bid. An invalid timelock is now refused too (`test_bid_with_an_invalid_timelock_is_not_approved`), and so is [another key than the auction's](bug-proposed-bid-sealed-to-another-key.md).
 
 **Cost.** The file reveals the bid, and release 0.5.0 cannot read it. A bid that 0.5.0 has proposed gets no further approval. Python must use `propose_bid`, and a prepared bid cannot be proposed.
 A key that bids both ways uses two timelocked keys.
