@@ -19,7 +19,8 @@ three copies. One run each of the tester's script:
 **Cost.** On loopback, on a busy host, submitting 10,000 signed transfers takes a median of 0.59 s instead of 0.54 s (nine calls each, in
 three alternating runs). With the first validator frozen it takes 0.87 to 1.04 s instead of 0.68 to 0.89 s.
 
-**Tests.** `test_late_batches_share_one_hedge_and_delay_no_bid`, `test_long_list_starts_with_small_batches`.
+**Tests.** `test_long_list_on_a_slow_link_is_sent_about_once_and_delays_no_bid` shows the limit on processes, and `test_queued_hedges_leave_although_the_earlier_ones_get_no_proof` the release of the queue.
+`test_long_list_commits_once_although_its_validator_proves_only_a_few` shows that no queued transfer is lost or repeated. It cannot show the release: without one, the policy's own resends committed such a list in 18 s instead of 4.6 s.
 
 **Expected to fail**, for the last row: `test_known_issue_each_expired_transaction_needs_its_own_requests`. An attempt proved the expiry from the 120 s of blocks
 instead of by id. One run each, with four idle validators, without HTTP headers:

@@ -49,10 +49,13 @@ from .proxy import (
     start_http_server,
     start_proxy,
 )
+from .readers import register_account
 
 FOREIGN_SEALING_KEY = AUDIT_VECTORS["certificates"][2]["json"]["event_proof"]["event"]["auction"][
     "sealing_key"
 ]
+HEDGE_LIMIT_BYTES = 32_000
+LIST_MEMO = b"a transfer of the long list"
 
 
 @contextmanager
@@ -189,6 +192,59 @@ def test_validator_that_discards_a_transaction_is_asked_last(cluster: Cluster) -
         for _ in range(2):
             client.execute_transaction(sign_transfer(cluster, client))
     assert len(requests) == 1
+
+
+def assert_list_commits_once(cluster: Cluster, sender: Client, transfer_count: int) -> None:
+    recipient = register_account(cluster, sender).account
+    transfers = [Transfer(recipient, 1, LIST_MEMO)] * transfer_count
+    transactions = sender.sign_transactions(cluster.bob, transfers, lifetime_ms=110_000)
+    outcomes = sender.submit_transactions(transactions)
+    assert all(isinstance(it, Committed) and it.result == "applied" for it in outcomes)
+    account = sender.get_account(recipient)
+    assert account is not None
+    assert account.balance_cents == transfer_count
+
+
+def test_long_list_commits_once_although_its_validator_proves_only_a_few(cluster: Cluster) -> None:
+    """Each such proof pauses the queued hedges."""
+    request_sizes: list[int] = []
+
+    def discard_most_transfers(request: Request) -> Iterable[bytes]:
+        if LIST_MEMO in request.content:
+            request_sizes.append(len(request.content))
+            if len(request_sizes) % 50:
+                return [ACCEPTED_TAG + request.request_id]
+        return request.forward()
+
+    with (
+        start_proxy(cluster.endpoints[0], "submit", discard_most_transfers) as byzantine,
+        Client(
+            cluster.genesis,
+            [byzantine, *cluster.endpoints[1:]],
+            key=cluster.reader,
+            timeout_s=180,
+            round_trips_s=EQUAL_ROUND_TRIPS_S,
+        ) as sender,
+    ):
+        assert_list_commits_once(cluster, sender, 3_000)
+    assert sum(request_sizes) > 2 * HEDGE_LIMIT_BYTES
+
+
+def test_queued_hedges_leave_although_the_earlier_ones_get_no_proof(cluster: Cluster) -> None:
+    """Nothing commits until the hedges exceed their limit, which only the queue's timer raises."""
+    transfer_ids: set[bytes] = set()
+    hedge_sizes: list[int] = []
+
+    def discard_early_copies(request: Request) -> Iterable[bytes]:
+        if LIST_MEMO not in request.content or sum(hedge_sizes) > 1.5 * HEDGE_LIMIT_BYTES:
+            return request.forward()
+        if request.request_id in transfer_ids:
+            hedge_sizes.append(len(request.content))
+        transfer_ids.add(request.request_id)
+        return [ACCEPTED_TAG + request.request_id]
+
+    with connect_through_proxies(cluster, discard_early_copies, timeout_s=180) as sender:
+        assert_list_commits_once(cluster, sender, 300)
 
 
 def test_certificate_of_another_transaction_is_refused(cluster: Cluster, client: Client) -> None:
