@@ -15,7 +15,7 @@ from dalton_ledger import (
 )
 from dalton_ledger.operations import AnnounceAuction, SubmitBid, Transfer
 
-from .cluster import BID, DAY_MS, Cluster, start_cluster, wait_until
+from .cluster import Cluster, start_cluster, wait_until
 from .proxy import Request, connect_through_proxies
 from .readers import connect_reader, prune_history, settle_auction, wait_for_archives
 from .test_private_reads import connect_through_buffering_proxy

@@ -99,7 +99,9 @@ def test_bid_that_is_sealed_to_another_key_is_not_approved(
     honest_file.save(tmp_path / "bid")
     arguments = "transaction", "approve", "bid", *key_option, "-oapproval"
     assert run_process(cluster, tmp_path, *arguments).returncode == 0
-    assert client.execute_proposal(OperationFile.load(tmp_path / "approval")).result == "bid_in_time"
+    assert (
+        client.execute_proposal(OperationFile.load(tmp_path / "approval")).result == "bid_in_time"
+    )
 
 
 def test_ledger_opens_a_proposed_bid_to_the_disclosed_content(

@@ -7,7 +7,18 @@ from typing import Self
 from . import _native
 from .auctions import BidContent, SealedAuction
 from .chain import ConfigurationProof
-from .codec import U8, U16, U64, Bytes16, Bytes32, Bytes48, Bytes64, format_json, from_json, parse_json
+from .codec import (
+    U8,
+    U16,
+    U64,
+    Bytes16,
+    Bytes32,
+    Bytes48,
+    Bytes64,
+    format_json,
+    from_json,
+    parse_json,
+)
 from .crypto import PrivateKey
 from .files import FilePath, load_file
 from .operations import Operation
