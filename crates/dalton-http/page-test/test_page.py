@@ -507,21 +507,29 @@ def test_halt_shows_the_cutoff_as_held(browser: Browser, tmp_path: Path) -> None
     with start_cluster(tmp_path, "--validators 1") as cluster, browser.new_page() as page:
         auction_id = cluster.create_auction("+1h")
         page.goto(f"{cluster.url}/#{auction_id}")
-        for action, phase in [("halt", "Cutoff held"), ("resume", "Open")]:
-            cluster.run_command(f"market {action} --key testnet/operator.key")
+
+        def expect_phase(phase: str) -> None:
             expect(find_field(page, "Phase")).to_have_text(phase)
             expect(page.locator("#auction-list .badge")).to_have_text(phase)
             expect(page.locator("#countdown")).to_have_count(int(phase == "Open"))
-            if action == "halt":
-                expect(find_field(page, "Final cutoff")).to_contain_text("only if the halt lasts")
 
-        # A resumption gives a final cutoff only to an auction within seconds of its current one.
+        cluster.run_command("market halt --key testnet/operator.key")
+        expect(find_field(page, "Final cutoff")).to_contain_text("only if the halt lasts")
+        expect_phase("Open")
+        cluster.run_command("market resume --key testnet/operator.key")
+        expect(find_field(page, "Final cutoff")).to_have_count(0)
+        expect_phase("Open")
+
+        # A halt holds only a cutoff that passes. The command's tests reach one by a clock step.
         answer = page.request.get(f"{cluster.url}/v1/market/held-cutoffs").json()
         final_ms = int((datetime.now(UTC) + timedelta(hours=3)).timestamp() * 1000)
-        hold = {"auction_id": auction_id, "final_cutoff_ms": str(final_ms)}
+        hold = {"auction_id": auction_id, "final_cutoff_ms": None, "is_held": True}
         answer["statement"]["state"]["answer"]["held_cutoffs"] = [hold]
         page.route("**/held-cutoffs", lambda route: route.fulfill(json=answer))
-        expect(find_field(page, "Final cutoff")).to_be_visible()
+        expect_phase("Cutoff held")
+        expect(find_field(page, "Final cutoff")).to_have_text("After the market resumes")
+        hold["final_cutoff_ms"] = str(final_ms)
+        expect_phase("Open")
         expect(page.locator("#countdown")).to_have_text(re.compile(r"^02:5\d:\d\d$"))
 
 
