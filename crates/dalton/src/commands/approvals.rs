@@ -97,6 +97,12 @@ impl SubmitArguments {
              statement that nobody submitted it earlier"
         );
         let transaction = file.proposal.create_transaction(&file.approvals, now_ms);
+        transaction.check_format(client.get_context().chain_id).with_context(|| {
+            format!(
+                "nothing was submitted, because the proposal with {} approvals is invalid",
+                file.approvals.len()
+            )
+        })?;
         let certificate_path =
             choose_certificate_path(self.certificate.as_deref(), transaction.get_id(), None)?;
         let mut interrupts = Interrupts::register()?;

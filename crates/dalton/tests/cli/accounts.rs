@@ -2,7 +2,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use dalton_client::{Client, ClientConfig, Outcome, files};
-use dalton_types::{Digest, Domain, Operation, PrivateKey, PublicKey, Signature, Signer};
+use dalton_types::{
+    Digest, Domain, MAX_KEYS_PER_ACCOUNT, Operation, PrivateKey, PublicKey, Signature, Signer,
+};
 use serde_json::Value;
 
 use crate::support::*;
@@ -29,6 +31,41 @@ fn submit_approved(workspace: &Workspace, expected_code: i32, name: &str, comman
         );
     }
     workspace.run_json(expected_code, &format!("transaction submit {name}.ben {name}.ann"))
+}
+
+#[test]
+fn each_proposal_of_credit_limits_fits_the_approvals_of_all_owners() {
+    let workspace = Workspace::new();
+    workspace.run_json(0, "testnet start --validators 1");
+    let key = "--key testnet/operator.key";
+    let mut key_files = vec!["testnet/operator.key".to_owned()];
+    for index in 1..=MAX_KEYS_PER_ACCOUNT {
+        key_files.push(format!("{index}.key"));
+        workspace.generate_key(&key_files[index]);
+    }
+    for file in &key_files[1..MAX_KEYS_PER_ACCOUNT] {
+        workspace.run_json(0, &format!("account add-key {file} {key}"));
+    }
+    let create_row = |_| format!("{},100\n", PrivateKey::generate().get_public_key().to_address());
+    let rows: String = (0..400).map(create_row).collect();
+    workspace.write_file("limits.csv", format!("public_key,limit\n{rows}"));
+    let command = format!("auction credit --bidder-list 1 --limits-file limits.csv {key}");
+    let mut report = workspace.run_json(0, &format!("{command} --propose limits"));
+    let mut limit_count = 0;
+    for proposed in report["transactions"].take().as_array().unwrap() {
+        let path = get_text(&proposed["proposal_file"]);
+        let approve = |(index, file)| {
+            let command = format!("transaction approve {path} --key {file} -o {path}.{index}");
+            workspace.run_json(0, &command);
+            format!("{path}.{index}")
+        };
+        let approvals = Vec::from_iter(key_files.iter().enumerate().map(approve));
+        let submit = |approvals: &[String]| format!("transaction submit {}", approvals.join(" "));
+        workspace.run_json(0, &submit(&approvals[..approvals.len() - 1]));
+        workspace.assert_error(1, &submit(&approvals), "nothing was submitted");
+        limit_count += proposed["proposal"]["operation"]["limits"].as_array().unwrap().len();
+    }
+    assert_eq!(limit_count, 400);
 }
 
 #[test]

@@ -12,6 +12,8 @@ use crate::input::{parse_key_text, parse_usable_key};
 use crate::output::{Output, Report};
 use crate::submission::SubmissionArguments;
 
+/// Leaves room in the transaction for an approval by each of an account's 16 keys.
+const MAX_CREDIT_LIMITS_PER_PROPOSAL: usize = 360;
 const COLUMNS: [Column; 2] = [
     Column::new_required(&["public_key"], ColumnKind::Identifier),
     Column::new_required(&["limit"], ColumnKind::Amount),
@@ -52,13 +54,18 @@ impl Arguments {
         for CreditLimit { bidder, .. } in &limits {
             ensure!(bidders.insert(bidder), "bidder {bidder} has more than one limit");
         }
+        let mut session = submission.open_session(output)?;
+        let chunk_length = match session.is_proposing() {
+            true => MAX_CREDIT_LIMITS_PER_PROPOSAL,
+            false => MAX_CREDIT_LIMITS_PER_TRANSACTION,
+        };
         let create_operation = |(index, limits): (usize, &[CreditLimit])| {
-            let first_number = index * MAX_CREDIT_LIMITS_PER_TRANSACTION + 1;
+            let first_number = index * chunk_length + 1;
             let label = format!("limits {first_number} to {}", first_number + limits.len() - 1);
             (label, Operation::SetCreditLimits { bidder_list, limits: limits.to_vec() })
         };
-        let chunks = limits.chunks(MAX_CREDIT_LIMITS_PER_TRANSACTION).enumerate();
-        submission.open_session(output)?.submit_group(chunks.map(create_operation).collect()).await
+        let chunks = limits.chunks(chunk_length).enumerate();
+        session.submit_group(chunks.map(create_operation).collect()).await
     }
 }
 
