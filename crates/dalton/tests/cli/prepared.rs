@@ -99,6 +99,7 @@ fn prepared_bids_and_withdrawal_are_checked_and_sent_at_a_lead_or_without_a_look
         "auction withdraw --key alice.key --auction {id} --bid-id 2 --prepare withdrawal.json"
     );
     workspace.assert_error(7, &withdraw, "no bid 2 in force");
+    workspace.assert_error(2, &format!("{withdraw} --propose proposal"), "cannot be used with");
 
     let send_at = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(2);
     let send_at_ms = send_at.as_millis() as u64;

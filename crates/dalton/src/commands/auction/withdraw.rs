@@ -20,7 +20,7 @@ pub struct Arguments {
     #[arg(long, value_name = "NUMBER")]
     bid_version: Option<u32>,
     /// Check the withdrawal, and save to this file for `auction send` instead of sending
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["certificate", "broadcast"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["certificate", "broadcast", "propose"])]
     prepare: Option<PathBuf>,
     #[command(flatten)]
     submission: SubmissionArguments,
