@@ -140,19 +140,11 @@ impl Client {
     /// Limits `time_ms` to the end of the blocks that the client can read.
     async fn limit_to_history(&self, time_ms: Timestamp) -> Result<Timestamp, LookupError> {
         let validators = &self.0.validators;
-        let query = Query::Block { height: None, include_entries: false };
-        let extract_end = |reply| {
-            let Reply::Block(block) = reply else { return Err(UNEXPECTED_REPLY) };
-            Ok(Some(validators.verifier.verify_header(block.certified)?.header.time_ms.add_ms(1)))
-        };
         let look_up_end = || async {
             let endpoints = validators.list_responsive_archives().await?;
-            let answers = endpoints.iter().map(|it| validators.ask_archive(it, query, extract_end));
-            let ends = join_all(answers).await.into_iter().filter_map(|answer| match answer {
-                ArchiveAnswer::Verified(end_ms) => Some(end_ms),
-                _ => None,
-            });
-            let archived_ms = ends.max().map(|end_ms| end_ms.min(time_ms));
+            let newest = validators.find_newest_archived_block(&endpoints).await;
+            let archived_ms =
+                newest.map(|block| block.certified.header.time_ms.add_ms(1).min(time_ms));
             if validators.archives.are_sole_source() || archived_ms == Some(time_ms) {
                 return archived_ms.map(Ok);
             }

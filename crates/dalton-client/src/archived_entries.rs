@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use dalton_types::{PublicKey, Timestamp};
+use dalton_types::{PublicKey, RulesVersion, Timestamp};
 use futures_util::future::join_all;
 
 use crate::archives::ArchiveAnswer;
 use crate::entry_merger::EntryMerger;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{
-    MAX_STATEMENT_ENTRIES_PER_PAGE, MIN_EMPTY_PAGE_SPAN_MS, Query, Reply, StatementCursor,
+    Block, MAX_STATEMENT_ENTRIES_PER_PAGE, MIN_EMPTY_PAGE_SPAN_MS, Query, Reply, StatementCursor,
     StatementPage,
 };
 use crate::validators::Validators;
-use crate::verifier::require_condition;
 use crate::{Client, Endpoint, LookupError};
 
 /// Which of the archives that answer must hold the blocks of a page.
@@ -66,6 +65,20 @@ impl Validators {
         }
     }
 
+    pub(crate) async fn find_newest_archived_block(&self, endpoints: &[Endpoint]) -> Option<Block> {
+        let query = Query::Block { height: None, include_entries: false };
+        let verify_reply = |reply| {
+            let Reply::Block(block) = reply else { return Err(UNEXPECTED_REPLY) };
+            self.verifier.verify_block(block, false).map(Some)
+        };
+        let answers = endpoints.iter().map(|it| self.ask_archive(it, query, verify_reply));
+        let blocks = join_all(answers).await.into_iter().filter_map(|answer| match answer {
+            ArchiveAnswer::Verified(block) => Some(block),
+            _ => None,
+        });
+        blocks.max_by_key(|block| block.certified.header.height)
+    }
+
     async fn merge_pages(
         self: &Arc<Self>,
         endpoints: &[Endpoint],
@@ -79,17 +92,27 @@ impl Validators {
         let first_ms = start.time_ms.max(self.genesis_context.genesis_header.time_ms);
         let extract_page = |reply| {
             let Reply::AccountStatement(page) = reply else { return Err(UNEXPECTED_REPLY) };
-            let span_ms = page.next.time_ms.get_ms_since(first_ms);
-            let is_advancing = !page.entries.is_empty() || span_ms >= MIN_EMPTY_PAGE_SPAN_MS;
-            require_condition(page.is_last || is_advancing, "the page is empty and too short")?;
             Ok(Some(page))
         };
         let answers =
-            join_all(endpoints.iter().map(|it| self.ask_archive(it, query, extract_page)));
+            join_all(endpoints.iter().map(|it| self.ask_archive(it, query, extract_page))).await;
+        let is_short = |answer: &ArchiveAnswer<StatementPage>| {
+            let ArchiveAnswer::Verified(page) = answer else { return false };
+            let span_ms = page.next.time_ms.get_ms_since(first_ms);
+            !page.is_last && page.entries.is_empty() && span_ms < MIN_EMPTY_PAGE_SPAN_MS
+        };
+        // Honest archives of release 0.5.0 send short pages, and hold no block of rules version 5.
+        let accepts_short_pages = answers.iter().any(is_short)
+            && (self.find_newest_archived_block(endpoints).await)
+                .is_some_and(|block| block.time_votes.rules_version < RulesVersion::V5);
         let (mut merger, mut page_ends) = (EntryMerger::new(account), Vec::new());
         let (mut has_failure, mut error) = (false, LookupError::NotRetained);
-        for (endpoint, answer) in endpoints.iter().zip(answers.await) {
+        for (endpoint, answer) in endpoints.iter().zip(answers) {
             match answer {
+                _ if is_short(&answer) && !accepts_short_pages => {
+                    self.record_archive_failure(endpoint, "the page is empty and too short");
+                    has_failure = true;
+                }
                 ArchiveAnswer::Verified(mut page) => {
                     match merger.add_page(self, start, &mut page).await {
                         Ok(()) => {

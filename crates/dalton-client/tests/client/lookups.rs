@@ -1,7 +1,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dalton_client::protocol::{Block, QueryError, Reply, Statement};
+use dalton_client::protocol::{
+    ARCHIVE_INDEX, Block, QueryError, Reply, Statement, StatementCursor, StatementPage,
+};
 use dalton_client::*;
 use dalton_types::testing::INITIAL_BALANCE_CENTS;
 use dalton_types::*;
@@ -348,4 +350,41 @@ async fn a_failed_trial_causes_no_further_request() {
     let reply_count: usize =
         cluster.mocks.iter().map(|mock| mock.get_throttled_reply_count()).sum();
     assert!(reply_count <= 3, "{reply_count} replies for one request and two trials");
+}
+
+#[tokio::test]
+async fn a_short_empty_page_is_accepted_only_before_rules_version_5() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    let next = StatementCursor::from(START_TIME_MS.add_ms(100));
+    let (archive, address) = Mock::start(cluster.ledger.clone(), ARCHIVE_INDEX).await;
+    archive.set_fault(Fault::rewrite_replies(move |_, reply| {
+        if matches!(reply, Reply::Failed(QueryError::NotRetained)) {
+            *reply = Reply::AccountStatement(StatementPage {
+                entries: Vec::new(),
+                next,
+                is_last: false,
+            });
+        }
+    }));
+    (cluster.config.endpoints, cluster.config.archive_addresses) = (Vec::new(), vec![address]);
+    for rules_version in [RulesVersion::V4, RulesVersion::V5] {
+        let is_accepted = rules_version == RulesVersion::V4;
+        let tip = cluster.ledger.chain.context.genesis_header.clone();
+        let mut block = cluster.ledger.chain.commit_block(&tip, Vec::new());
+        let record = &mut block.record;
+        Arc::make_mut(&mut record.time_votes).rules_version = rules_version;
+        record.header.time_votes_hash = record.time_votes.get_hash();
+        let signers = cluster.ledger.chain.context.validators.iter_indexes();
+        record.proof.votes = Arc::new(cluster.ledger.chain.sign_quorum(
+            Phase::Commit,
+            &record.header,
+            View(1),
+            signers,
+        ));
+        cluster.ledger.blocks.send_replace(vec![Arc::new(block)]);
+        cluster.config.lookup_timeout = Duration::from_secs(if is_accepted { 60 } else { 2 });
+        let (client, end_ms) = (cluster.create_client(), START_TIME_MS.add_ms(3_600_000));
+        let page = client.get_statement_page(PublicKey::ZERO, START_TIME_MS.into(), end_ms).await;
+        assert_eq!(page.ok().map(|page| page.next), is_accepted.then_some(next));
+    }
 }

@@ -162,6 +162,29 @@ pub struct Mock {
 }
 
 impl Mock {
+    /// Also returns its address.
+    pub async fn start(ledger: Arc<Ledger>, index: ValidatorIndex) -> (Arc<Self>, String) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let mock = Arc::new(Self {
+            ledger,
+            index,
+            fault: Mutex::default(),
+            connection_count: AtomicUsize::new(0),
+            dropped_connection_count: AtomicUsize::new(0),
+            throttled_reply_count: AtomicUsize::new(0),
+            submissions: Mutex::default(),
+        });
+        let server = mock.clone();
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let connection_index = server.connection_count.fetch_add(1, Ordering::Relaxed);
+                tokio::spawn(server.clone().serve_connection(socket, connection_index));
+            }
+        });
+        (mock, address)
+    }
+
     pub fn set_fault(&self, fault: Fault) {
         *self.fault.lock().unwrap() = fault;
     }
@@ -399,25 +422,9 @@ impl Cluster {
         });
         let (mut mocks, mut endpoints) = (Vec::new(), Vec::new());
         for index in ledger.chain.context.validators.iter_indexes() {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let address = listener.local_addr().unwrap().to_string();
+            let (mock, address) = Mock::start(ledger.clone(), index).await;
             endpoints.push(Endpoint { validator: index, address });
-            let mock = Arc::new(Mock {
-                ledger: ledger.clone(),
-                index,
-                fault: Mutex::default(),
-                connection_count: AtomicUsize::new(0),
-                dropped_connection_count: AtomicUsize::new(0),
-                throttled_reply_count: AtomicUsize::new(0),
-                submissions: Mutex::default(),
-            });
-            mocks.push(mock.clone());
-            tokio::spawn(async move {
-                while let Ok((socket, _)) = listener.accept().await {
-                    let connection_index = mock.connection_count.fetch_add(1, Ordering::Relaxed);
-                    tokio::spawn(mock.clone().serve_connection(socket, connection_index));
-                }
-            });
+            mocks.push(mock);
         }
         // Equal round trips keep the order of the endpoints.
         let round_trips = mocks.iter().map(|mock| (mock.index, Duration::ZERO)).collect();
