@@ -1,7 +1,7 @@
 """Set-up for tests of private reads through proxies."""
 
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -39,8 +39,14 @@ def list_archives(cluster: Cluster) -> list[Endpoint]:
 
 
 def wait_for_archives(cluster: Cluster, height: int) -> None:
+    def has_block(archive: Endpoint) -> bool:
+        # `testnet start` does not wait for an archive's listener.
+        with suppress(ConnectionRefusedError):
+            return bool(fetch_json(archive, f"/v1/blocks/{height}"))
+        return False
+
     for archive in list_archives(cluster):
-        wait_until(partial(fetch_json, archive, f"/v1/blocks/{height}"))
+        wait_until(partial(has_block, archive))
 
 
 def prune_history(request: Request) -> Iterable[bytes]:

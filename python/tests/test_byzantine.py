@@ -33,6 +33,7 @@ from .chain import AUDIT_VECTORS, hash_value
 from .cluster import DAY_MS, Cluster, fetch_json, wait_until
 from .proxy import (
     ACCEPTED_TAG,
+    ACCOUNT_PAGE,
     EQUAL_ROUND_TRIPS_S,
     EXPIRED,
     HEADER_TAG,
@@ -372,6 +373,42 @@ def test_state_of_lagging_validators_includes_own_transfer(cluster: Cluster) -> 
         client.send_transfer(cluster.bob, public_key, amount_cents=1)
         assert before
         assert client.get_account(public_key) == Account(before.balance_cents + 1, before.roles)
+
+
+def test_past_balance_does_not_deny_a_registration_that_validators_have_yet_to_commit(
+    cluster: Cluster, client: Client
+) -> None:
+    account, has_caught_up = PrivateKey.generate().account, threading.Event()
+    registration = client.execute_operation(cluster.operator, RegisterAccount(account, Roles()))
+
+    def lag_until_account_query(request: Request) -> Iterable[bytes]:
+        """Answers as a validator whose last block precedes the registration."""
+        if request.kind == "account":
+            has_caught_up.set()
+        match None if has_caught_up.is_set() else request.kind:
+            case "status":
+                return edit_status(request, "committed_height", lambda _: registration.height - 1)
+            case "block":
+                content = b"\2\1" + encode_u64(registration.height - 1) + b"\0"
+                return replace(request, content=content).forward()
+            case "account_stream":
+                cursor = encode_u64(registration.time_ms) + bytes(4)
+                return request.create_reply(ACCOUNT_PAGE + bytes(4) + cursor + b"\1")
+            case "state":
+                reply = request.fetch_reply()
+                # The height is no longer retained.
+                if reply == NOT_RETAINED:
+                    has_caught_up.set()
+                return request.create_reply(reply)
+        return request.forward()
+
+    with ExitStack() as stack:
+        options = ["--key", str(cluster.get_key_file(0)), "--timeout=120s"]
+        for upstream in cluster.endpoints:
+            proxy = stack.enter_context(start_proxy(upstream, None, lag_until_account_query))
+            options.append(f"--endpoint={proxy.validator}={proxy.address}")
+        arguments = "account", "get", account.hex(), "--at=2001-01-01T00:00Z", *options
+        assert cluster.run_command(*arguments)["balance_cents"] == 0
 
 
 def test_bid_is_not_sealed_to_one_validators_key(cluster: Cluster, client: Client) -> None:

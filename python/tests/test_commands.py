@@ -1,8 +1,11 @@
 """Statuses and messages of the `dalton` command."""
 
+import json
 import os
 import shutil
+import signal
 import subprocess
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import IO
@@ -12,7 +15,7 @@ import pytest
 from dalton_ledger import Client, Committed, save_key
 from dalton_ledger.operations import Transfer
 
-from .cluster import DALTON, DAY_MS, Cluster, start_cluster
+from .cluster import DALTON, DAY_MS, Cluster, fetch_json, start_cluster, wait_until
 from .proxy import start_http_server
 from .readers import add_key, register_account, wait_for_archives
 
@@ -51,6 +54,35 @@ def test_statement_that_cannot_be_written_fails(cluster: Cluster, output_format:
     period = "--from=2000-01-01T00:00Z", "--until=2001-01-01T00:00Z"
     arguments = "account", "statement", "alice.key", *period, "--format", output_format
     assert write_to_full_device(cluster, *arguments) == 1
+
+
+def test_archived_period_with_a_balance_of_zero_needs_no_quorum(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--archives", 1) as cluster:
+        with Client(cluster.genesis, cluster.endpoints, key=cluster.alice, timeout_s=120) as client:
+            owner = register_account(cluster, client)
+            transfer = client.send_transfer(cluster.alice, owner.account, amount_cents=1)
+        wait_for_archives(cluster, transfer.height + 1)
+        before, after = (
+            datetime.fromtimestamp((transfer.time_ms + offset_ms) / 1000, UTC).isoformat()
+            for offset_ms in (0, 1)
+        )
+        reader = owner.account.hex(), "--key", cluster.get_key_file(0), "--json"
+        for pid in cluster.pids[2:]:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not fetch_json(cluster.endpoints[0], "/v1/status")["is_current"])
+        wait_until(lambda: not fetch_json(cluster.endpoints[1], "/v1/status")["is_current"])
+        statement = "statement", *reader, "--from=2000-01-01T00:00Z", "--until"
+        for arguments, has_entry in (
+            ((*statement, after), True),
+            ((*statement, "2001-01-01T00:00Z"), False),
+            (("get", *reader, "--at", before), False),
+        ):
+            # Without an entry, the lookup of the registration takes the whole timeout.
+            timeout = "--timeout=120s" if has_entry else "--timeout=20s"
+            process = run_process(cluster, tmp_path, "account", *arguments, timeout)
+            assert process.returncode == 0, process
+            assert bool(json.loads(process.stdout).get("entries")) == has_entry
+            assert ("is registered" in process.stderr) != has_entry
 
 
 def test_lookup_that_cannot_be_written_fails(cluster: Cluster) -> None:

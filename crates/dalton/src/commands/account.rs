@@ -1,5 +1,5 @@
 use anyhow::Result;
-use dalton_client::{Client, StateAtHeight};
+use dalton_client::{Client, LookupError, StateAtHeight};
 use dalton_types::{Account, Operation, PublicKey, Roles, Timestamp};
 use serde_json::json;
 
@@ -66,7 +66,7 @@ impl Command {
                 let client = sources.create_client()?;
                 reader.authenticate_client(&client, Some(&account))?;
                 let has_validators = sources.list_sole_archives()?.is_empty();
-                get_past_balance(&client, account.id, time_ms, has_validators).await
+                get_past_balance(output, &client, account.id, time_ms, has_validators).await
             }
             Self::Get { account, at: None, reader, sources } => {
                 anyhow::ensure!(sources.archive_addresses.is_empty(), "--archive needs --at");
@@ -79,6 +79,7 @@ impl Command {
 }
 
 async fn get_past_balance(
+    output: Output,
     client: &Client,
     public_key: PublicKey,
     time_ms: Timestamp,
@@ -86,7 +87,7 @@ async fn get_past_balance(
 ) -> Result<Report> {
     let cents = client.get_balance_at(public_key, time_ms).await.map_err(describe_history_error)?;
     if cents == 0 && has_validators {
-        check_registration(client, public_key).await?;
+        check_past_account(output, client, public_key).await?;
     }
     let mut report = Report::new("", json!({}));
     report.add_field("Account", public_key.to_address(), "public_key", public_key);
@@ -102,7 +103,27 @@ async fn get_past_balance(
 
 /// Fails for a mistyped account, whose history would otherwise be reported as empty.
 pub(super) async fn check_registration(client: &Client, public_key: PublicKey) -> Result<()> {
-    get_account(client, public_key).await.map(drop)
+    if client.get_account(public_key).await?.value.is_none() {
+        // The validators that answer first may not have committed a registration that was just certified.
+        client.get_block_at(client.get_cluster_time().await?).await?;
+        get_account(client, public_key).await?;
+    }
+    Ok(())
+}
+
+/// As [`check_registration`], for an answer that archives give without a quorum of validators.
+pub(super) async fn check_past_account(
+    output: Output,
+    client: &Client,
+    public_key: PublicKey,
+) -> Result<()> {
+    check_registration(client, public_key).await.or_else(|error| {
+        let Some(LookupError::TimedOut { .. }) = error.downcast_ref() else { return Err(error) };
+        output.print_notice(&format!(
+            "note: the validators do not tell whether account {public_key} is registered: {error}"
+        ));
+        Ok(())
+    })
 }
 
 async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {

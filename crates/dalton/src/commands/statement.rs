@@ -81,9 +81,9 @@ impl Arguments {
         bar.enable_steady_tick(Duration::from_millis(200));
         let statement = client.open_statement(account.id, from, until).await;
         let mut statement = statement.map_err(describe_history_error)?;
-        if statement.running.balance_cents == 0 && sources.list_sole_archives()?.is_empty() {
-            super::account::check_registration(&client, account.id).await?;
-        }
+        // A balance or an entry shows that the account exists, without its current state.
+        let mut may_be_mistyped =
+            statement.running.balance_cents == 0 && sources.list_sole_archives()?.is_empty();
         let first_ms = from.max(client.get_context().genesis_header.time_ms);
         bar.set_length(statement.until_ms.get_ms_since(first_ms));
         let (mut text, mut entry_count) = (format.format_start(account.id, &statement), 0);
@@ -100,8 +100,10 @@ impl Arguments {
             for task in tasks {
                 text += &task.await?;
             }
+            may_be_mistyped &= entry_count == 0;
             // JSON is printed whole, so that an error is the only object.
             if format != Format::Json
+                && !may_be_mistyped
                 && !bar.suspend(|| output.print_rows(&std::mem::take(&mut text)))?
             {
                 break;
@@ -110,6 +112,9 @@ impl Arguments {
             bar.set_message(HumanCount(entry_count).to_string());
         }
         bar.finish_and_clear();
+        if may_be_mistyped {
+            super::account::check_past_account(output, &client, account.id).await?;
+        }
         if until > Some(statement.until_ms) {
             let end = format_time(statement.until_ms);
             output.print_notice(&format!("note: the history ends at {end}, before --until"));
