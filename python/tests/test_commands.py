@@ -17,7 +17,7 @@ from dalton_ledger.operations import Transfer
 
 from .cluster import DALTON, DAY_MS, Cluster, fetch_json, start_cluster, wait_until
 from .proxy import start_http_server
-from .readers import add_key, register_account, wait_for_archives
+from .readers import add_key, register_account, wait_for_archives, wait_for_validators
 
 
 def run_process(
@@ -56,6 +56,13 @@ def test_statement_that_cannot_be_written_fails(cluster: Cluster, output_format:
     assert write_to_full_device(cluster, *arguments) == 1
 
 
+def end_quorum(cluster: Cluster) -> None:
+    for pid in cluster.pids[2:]:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not fetch_json(cluster.endpoints[0], "/v1/status")["is_current"])
+    wait_until(lambda: not fetch_json(cluster.endpoints[1], "/v1/status")["is_current"])
+
+
 def test_archived_period_with_a_balance_of_zero_needs_no_quorum(tmp_path: Path) -> None:
     with start_cluster(tmp_path, "--archives", 1) as cluster:
         with Client(cluster.genesis, cluster.endpoints, key=cluster.alice, timeout_s=120) as client:
@@ -67,10 +74,7 @@ def test_archived_period_with_a_balance_of_zero_needs_no_quorum(tmp_path: Path) 
             for offset_ms in (0, 1)
         )
         reader = owner.account.hex(), "--key", cluster.get_key_file(0), "--json"
-        for pid in cluster.pids[2:]:
-            os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not fetch_json(cluster.endpoints[0], "/v1/status")["is_current"])
-        wait_until(lambda: not fetch_json(cluster.endpoints[1], "/v1/status")["is_current"])
+        end_quorum(cluster)
         statement = "statement", *reader, "--from=2000-01-01T00:00Z", "--until"
         for arguments, has_entry in (
             ((*statement, after), True),
@@ -83,6 +87,18 @@ def test_archived_period_with_a_balance_of_zero_needs_no_quorum(tmp_path: Path) 
             assert process.returncode == 0, process
             assert bool(json.loads(process.stdout).get("entries")) == has_entry
             assert ("is registered" in process.stderr) != has_entry
+
+
+def test_token_needs_no_quorum(tmp_path: Path) -> None:
+    with start_cluster(tmp_path) as cluster:
+        with Client(cluster.genesis, cluster.endpoints, timeout_s=120) as client:
+            transfer = client.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
+        wait_for_validators(cluster, transfer.height)
+        end_quorum(cluster)
+        token = cluster.run_command("token", "--key=alice.key", "--validator=0", "--timeout=2s")
+        path = f"/v1/transactions/{transfer.id.hex()}"
+        assert fetch_json(cluster.endpoints[0], path) is None
+        wait_until(lambda: fetch_json(cluster.endpoints[0], path, token["token"]))
 
 
 def test_lookup_that_cannot_be_written_fails(cluster: Cluster) -> None:

@@ -109,7 +109,7 @@ impl Command {
             Self::Auction(command) => block_on(command.run(output)),
             Self::Market(command) => block_on(command.run(output)),
             Self::Loan(command) => block_on(command.run(output)),
-            Self::Token(arguments) => block_on(arguments.run()),
+            Self::Token(arguments) => block_on(arguments.run(output)),
             Self::Transaction(command) => block_on(command.run(output)),
             Self::Money(command) => block_on(command.run(output)),
             Self::Block(command) => block_on(command.run()),
