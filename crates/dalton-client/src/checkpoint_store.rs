@@ -35,7 +35,7 @@ impl CheckpointStore {
         Some(Self(state_directory.join("dalton/checkpoints")))
     }
 
-    fn get_directory(&self, chain_id: ChainId) -> PathBuf {
+    pub(crate) fn get_directory(&self, chain_id: ChainId) -> PathBuf {
         self.0.join(chain_id.to_string())
     }
 

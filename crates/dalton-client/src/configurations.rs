@@ -1,7 +1,7 @@
 //! Following changes of the validator set. A proof needs no trust in the validator that serves it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dalton_types::{
@@ -18,11 +18,30 @@ use crate::{CheckpointStore, Endpoint};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Returns an error message if `proofs` hold a valid chain recovery in place of a proof of `trusted`.
+/// Retired keys can sign such a recovery, so only the user may replace the checkpoint.
+pub fn describe_discarded_proof(
+    trusted: &ConfigurationChain,
+    proofs: &[ConfigurationProof],
+    store: Option<&CheckpointStore>,
+) -> Option<String> {
+    let number = trusted.find_discarded_proof(proofs)?.configuration.number;
+    let directory = store.map(|store| store.get_directory(trusted.get_latest().chain_id));
+    let deletion = directory.map(|it| format!(", and delete {}", it.display())).unwrap_or_default();
+    Some(format!(
+        "a chain recovery has discarded configuration {number} of the checkpoint, unless retired \
+         keys have signed that recovery. Get a current checkpoint from a source that you trust, \
+         use it as the genesis file{deletion}"
+    ))
+}
+
 /// A [`ConfigurationChain`] that only grows. Clones share it.
 #[derive(Clone)]
 pub struct SharedConfigurations {
     chain: watch::Sender<Arc<ConfigurationChain>>,
     store: Option<Arc<CheckpointStore>>,
+    /// The first result of [`describe_discarded_proof`] for a node's proofs.
+    conflict: Arc<OnceLock<String>>,
 }
 
 impl SharedConfigurations {
@@ -36,7 +55,7 @@ impl SharedConfigurations {
         store: Option<CheckpointStore>,
     ) -> Self {
         let chain = watch::Sender::new(Arc::new(ConfigurationChain::new(genesis_context.clone())));
-        let configurations = Self { chain, store: store.map(Arc::new) };
+        let configurations = Self { chain, store: store.map(Arc::new), conflict: Arc::default() };
         let result = configurations.append_proofs(genesis_context.get_checkpoint_proofs());
         result.expect("a checkpoint is consistent with itself");
         configurations
@@ -138,7 +157,39 @@ impl SharedConfigurations {
         if !self.covers_response(response) {
             Box::pin(self.fetch_proofs(sender, transport)).await?;
             let is_covered = self.covers_response(response);
+            if !is_covered {
+                Box::pin(self.detect_conflict(sender, transport)).await?;
+            }
             require_condition(is_covered, "it names a configuration that it does not prove")?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_conflict(&self) -> Option<String> {
+        self.conflict.get().cloned()
+    }
+
+    /// Compares the last known proofs with those of `endpoint`.
+    async fn detect_conflict(
+        &self,
+        endpoint: &Endpoint,
+        transport: &Transport,
+    ) -> Result<(), ConnectionError> {
+        let chain = self.get_chain();
+        if chain.get_proofs().is_empty() || self.conflict.get().is_some() {
+            return Ok(());
+        }
+        let after_number = chain.get_proofs().len().saturating_sub(MAX_PROOFS_PER_REPLY) as u64;
+        let mut connection =
+            Connection::open(chain.get_latest().chain_id, endpoint, transport).await?;
+        if let Some(Reply::Configurations(mut proofs)) =
+            exchange_query(&mut connection, Query::Configurations { after_number }).await?
+        {
+            proofs.truncate(MAX_PROOFS_PER_REPLY);
+            if let Some(message) = describe_discarded_proof(&chain, &proofs, self.store.as_deref())
+            {
+                self.conflict.get_or_init(|| message);
+            }
         }
         Ok(())
     }

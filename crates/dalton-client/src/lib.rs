@@ -57,7 +57,7 @@ pub use authentication::read_system_time_ms;
 pub use checkpoint_store::CheckpointStore;
 pub use client::Client;
 pub use config::{ClientConfig, ConfigError, SubmitOptions};
-pub use configurations::SharedConfigurations;
+pub use configurations::{SharedConfigurations, describe_discarded_proof};
 pub use dalton_client_protocol as protocol;
 pub use data_stream::{DataStream, DataStreamError};
 pub use endpoint::{Endpoint, InvalidAddress};

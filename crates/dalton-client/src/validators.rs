@@ -243,8 +243,8 @@ impl Validators {
             "the endpoints hold at most f stake, so their answers are not conclusive".to_owned()
         });
         let archive_failure = lock_mutex(&self.archives.last_failure).clone();
-        let failures: Vec<_> = stake_failure
-            .into_iter()
+        let failures: Vec<_> = (self.configurations.get_conflict().into_iter())
+            .chain(stake_failure)
             .chain(archive_failure)
             .chain(self.iter_links().filter_map(describe_failure))
             .take(max_count)

@@ -92,17 +92,7 @@ impl ConfigurationFetcher {
         host: &impl Host,
     ) -> bool {
         let chain = host.get_configurations();
-        let conflict = proofs.iter().find_map(|proof| {
-            let index = usize::try_from(proof.configuration.number).ok()?.checked_sub(1)?;
-            let own = chain.get_proofs().get(index)?;
-            (own.block.header != proof.block.header)
-                .then(|| (own, proof, &chain.get_contexts()[index]))
-        });
-        if let Some((own, proof, context)) = conflict
-            && !own.is_recovery()
-            && proof.is_recovery()
-            && proof.verify(context).is_ok()
-        {
+        if let Some(own) = chain.find_discarded_proof(proofs) {
             self.conflicting_peers.insert(sender);
             let validators = &chain.get_latest().validators;
             let senders =
@@ -111,7 +101,7 @@ impl ConfigurationFetcher {
                 self.discarded_height = Some(own.block.header.height);
             }
         }
-        conflict.is_some()
+        chain.find_conflict(proofs).is_some()
     }
 }
 

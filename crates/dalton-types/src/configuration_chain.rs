@@ -154,6 +154,28 @@ impl ConfigurationChain {
         self.check_term(proofs.len() as u64, header)
     }
 
+    /// Returns the first of `proofs` whose block differs from that of the own proof, with the latter's index.
+    pub fn find_conflict<'a>(
+        &self,
+        proofs: &'a [ConfigurationProof],
+    ) -> Option<(usize, &'a ConfigurationProof)> {
+        proofs.iter().find_map(|proof| {
+            let index = usize::try_from(proof.configuration.number).ok()?.checked_sub(1)?;
+            (self.proofs.get(index)?.block.header != proof.block.header).then_some((index, proof))
+        })
+    }
+
+    /// Returns the own proof of [`Self::find_conflict`], if `proofs` hold a valid chain recovery in its
+    /// place. The keys of a retired configuration can have signed that.
+    pub fn find_discarded_proof(
+        &self,
+        proofs: &[ConfigurationProof],
+    ) -> Option<&ConfigurationProof> {
+        let (index, proof) = self.find_conflict(proofs)?;
+        let (own, context) = (&self.proofs[index], &self.contexts[index]);
+        (!own.is_recovery() && proof.is_recovery() && proof.verify(context).is_ok()).then_some(own)
+    }
+
     /// Returns the proofs from genesis to the configuration with `hash`.
     pub fn find_proofs(&self, hash: Digest) -> Result<Arc<[ConfigurationProof]>, CertificateError> {
         let count = self.find_context(hash)?.configuration_number as usize;

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use dalton_archive::{
     Archive, ArchiveError, Scrub, ScrubEvent, ScrubSummary, Store, StoreLocation,
 };
+use dalton_client::{CheckpointStore, describe_discarded_proof};
 use dalton_ledger::Ledger;
 use dalton_types::{ArchiveEntry, ChainContext, Genesis, Height, Nonce};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -69,6 +70,7 @@ impl Arguments {
         if !self.repair_from.is_empty() {
             open_store(&self.store)?.restore_deleted_archive().await.map_err(convert_error)?;
         }
+        check_checkpoint(&self.store, &context).await?;
         let archive = open_archive(&self.store, &context).await?;
         let confirmed_height = match self.to_height {
             None => self.find_confirmed_height(&archive).await,
@@ -235,6 +237,17 @@ fn open_store(location: &str) -> Result<Store> {
 
 async fn open_archive(location: &str, context: &Arc<ChainContext>) -> Result<Archive> {
     Archive::open(open_store(location)?, context.clone()).await.map_err(convert_error)
+}
+
+/// Fails if the store holds a recovery in place of a proof of the checkpoint, against which its
+/// later blocks would seem damaged.
+async fn check_checkpoint(location: &str, context: &ChainContext) -> Result<()> {
+    let Some(trusted) = &context.checkpoint else { return Ok(()) };
+    let genesis_context = Arc::new(ChainContext { checkpoint: None, ..context.clone() });
+    let stored = open_archive(location, &genesis_context).await?.get_configurations();
+    let store = CheckpointStore::find_default();
+    describe_discarded_proof(trusted, stored.get_proofs(), store.as_ref())
+        .map_or(Ok(()), |message| Err(anyhow!(message)))
 }
 
 fn convert_error(error: ArchiveError) -> anyhow::Error {

@@ -325,6 +325,8 @@ async fn list_validators(connection: &ConnectionArguments) -> Result<Report> {
     let mut upgrade = UpgradeState::default();
     let fetch_state = async {
         client.get_current_configurations().await?;
+        // A status names only the configuration's number, which a chain recovery can have reused.
+        client.get_block(None, false).await?;
         client.get_upgrade_state().await.map(|state| upgrade = state)
     };
     let confirmation = tokio::select! {

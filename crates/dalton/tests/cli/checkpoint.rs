@@ -157,3 +157,58 @@ fn a_checkpoint_with_changes_cannot_start_a_new_chain() {
     let init = "node init --new-chain --config testnet/validator-0/config.toml";
     workspace.assert_error(1, init, "the chain has started");
 }
+
+#[test]
+fn commands_name_a_checkpoint_that_a_recovery_has_discarded() {
+    let workspace = Workspace::new();
+    let run_script = |script: &str| {
+        let output = workspace.create_command("sh").args(["-c", script]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    workspace.run_json(0, "testnet start --archives 1");
+    workspace.run_json(0, "testnet stop");
+    run_script("cp -a testnet backup && cp -p testnet/operator.key .");
+    workspace.run_json(0, "testnet start");
+    change_stake(&workspace, "update", 2);
+    let exported = workspace.run_json(0, "chain checkpoint -o checkpoint.json");
+    assert_eq!(exported["configuration_number"], 2);
+    workspace.run_json(0, "testnet stop");
+    run_script("rm -r testnet && mv backup testnet && mv state kept");
+
+    let run_recovery_step = |step: &str, index: usize| {
+        let config = format!("--config testnet/validator-{index}/config.toml");
+        workspace.run_json(0, &format!("chain recover {step} {config}"));
+    };
+    let list_files = |kind| [0, 1, 2, 3].map(|index| format!("{index}.{kind}")).join(" ");
+    (0..4).for_each(|index| run_recovery_step(&format!("export --output {index}.report"), index));
+    run_recovery_step(&format!("propose {} --output proposal", list_files("report")), 0);
+    for index in 0..4 {
+        run_recovery_step(&format!("approve proposal --output {index}.approval"), index);
+    }
+    for index in 0..4 {
+        run_recovery_step(&format!("install proposal {}", list_files("approval")), index);
+    }
+    workspace.run_json(0, "testnet start");
+    let proof_directory = workspace.get_path("testnet/archive-0/store/configurations");
+    wait_until("the archive has stored the recovery's proof", || {
+        let output = workspace.create_command("find").arg(&proof_directory).output().unwrap();
+        String::from_utf8(output.stdout).unwrap().lines().any(|path| path.ends_with("0002"))
+    });
+
+    run_script("rm -rf state && mv kept state");
+    let transfer = "transfer --key operator.key --to testnet/bob.key --amount 1";
+    let commands =
+        [("archive verify testnet/archive-0/store", 1), ("validator list", 1), (transfer, 5)];
+    std::thread::scope(|scope| {
+        for (command, expected_code) in commands {
+            let workspace = &workspace;
+            scope.spawn(move || {
+                let text = workspace.run_text(expected_code, &format!("{command} --timeout 30s"));
+                assert!(text.contains("has discarded configuration 2 of the checkpoint"), "{text}");
+                assert!(text.contains("state/dalton/checkpoints") && !text.contains("damaged"));
+            });
+        }
+    });
+    run_script("rm -r state");
+    workspace.run_json(0, transfer);
+}
