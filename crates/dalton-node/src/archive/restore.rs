@@ -9,7 +9,7 @@ use dalton_types::{Height, SNAPSHOT_DISTANCE_BLOCKS};
 use futures_util::TryStreamExt;
 
 use crate::node::Credentials;
-use crate::upgrade::check_data_directory_user;
+use crate::upgrade::{check_chain_rules, check_data_directory_user};
 use crate::{NodeConfig, NodeError};
 
 #[derive(Debug)]
@@ -37,6 +37,7 @@ pub async fn restore_validator(
     check_data_directory_user(&config.data_directory)?;
     let archive = Archive::open(store, files::load_genesis(&config.genesis_file)?.1.into()).await?;
     let configurations = archive.get_configurations();
+    check_chain_rules(config, configurations.get_latest())?;
     let all_proofs = configurations.get_proofs();
     let load_credentials = |proofs| Credentials::load_for_command(config, proofs);
     // The proofs can require a later release, whose tail this one cannot read.

@@ -17,7 +17,7 @@ use super::{RecoveryEvidence, Result};
 use crate::membership::Membership;
 use crate::node::{Credentials, open_storage};
 use crate::sealing::load_secrets;
-use crate::upgrade::check_data_directory_user;
+use crate::upgrade::{check_data_directory_user, check_early_start};
 use crate::{NodeConfig, NodeError};
 
 pub struct LocalValidator {
@@ -34,6 +34,7 @@ impl LocalValidator {
     pub fn open(config: &NodeConfig) -> Result<Self> {
         check_data_directory_user(&config.data_directory)?;
         let credentials = Credentials::load_for_command(config, &[])?;
+        check_early_start(config)?;
         let (sender, storage_events) = mpsc::channel();
         let (storage, mut recovered) =
             open_storage(&credentials.create_storage_config(config), move |event| {

@@ -1,4 +1,4 @@
-//! Refusing to start on the data directory of an earlier release while the chain still runs that release.
+//! Refusing to raise the format of a data directory, or to restore one, while the chain runs an earlier release.
 //!
 //! The validator could neither join nor report a staged release, and opening the directory would leave
 //! no way back. Without such evidence it starts, because a halted chain is upgraded without a switch.
@@ -25,10 +25,18 @@ pub(crate) fn check_early_start(config: &NodeConfig) -> Result<(), NodeError> {
     let mut chain = ConfigurationChain::new(Arc::new(files::load_genesis(&config.genesis_file)?.1));
     // The start reports an invalid proof.
     let _ = chain.append_proofs(&read_configuration_proofs(directory));
+    check_chain_rules(config, chain.get_latest())
+}
+
+/// Fails if the validators of `context` still run an earlier release. It blocks for up to 3 s.
+pub(crate) fn check_chain_rules(
+    config: &NodeConfig,
+    context: &ChainContext,
+) -> Result<(), NodeError> {
     // On a thread of its own, because the caller may be inside another runtime.
     let run_probes = || {
         let runtime = build_runtime(&mut tokio::runtime::Builder::new_current_thread())?;
-        let is_early = runtime.block_on(commits_earlier_rules(config, chain.get_latest()));
+        let is_early = runtime.block_on(commits_earlier_rules(config, context));
         runtime.shutdown_background();
         Ok(is_early)
     };

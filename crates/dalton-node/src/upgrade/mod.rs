@@ -22,7 +22,7 @@ use std::sync::LazyLock;
 use dalton_types::Release;
 
 pub use self::data_check::{DataCheck, check_archive_data, check_validator_data};
-pub(crate) use self::early_start::check_early_start;
+pub(crate) use self::early_start::{check_chain_rules, check_early_start};
 pub use self::exec::Successor;
 pub(crate) use self::exec::take_handover;
 pub(crate) use self::monitor::start_release_monitor;

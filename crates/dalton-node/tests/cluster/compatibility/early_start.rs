@@ -5,7 +5,8 @@ use std::sync::Arc;
 use dalton_client::Endpoint;
 use dalton_client::protocol::{Block, Hello, Reply, Response, encode_frame};
 use dalton_client::tls::ServerTls;
-use dalton_node::{Node, NodeError, NodeOptions};
+use dalton_node::chain_recovery::export_report;
+use dalton_node::{Node, NodeError, NodeOptions, restore_validator};
 use dalton_storage::has_earlier_format;
 use dalton_types::testing::TestChain;
 use dalton_types::{RulesVersion, ValidatorIndex, ValidatorStatus};
@@ -78,6 +79,29 @@ async fn a_start_before_the_switch_leaves_the_data_directory_to_the_earlier_rele
         }
         assert_eq!(has_earlier_format(&cluster.configs[0].data_directory), !is_started);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_or_a_restore_before_the_switch_changes_no_data_directory() {
+    let status = Cluster::start(1).await.wait_for_status(0, |status| status.is_current).await;
+    let fixture = Fixture::unpack(RELEASE_0_5_0);
+    let start_peer = |index| {
+        let status = ValidatorStatus { validator: ValidatorIndex(index), ..status };
+        start_endpoint(&fixture.cluster.chain, status, RulesVersion::V4)
+    };
+    let mut config = fixture.cluster.configs[0].clone();
+    config.endpoints = (1..=3).map(start_peer).collect();
+    let error = export_report(&config).expect_err("the report was exported");
+    assert!(error.to_string().contains("not switched"), "{error}");
+    assert!(has_earlier_format(&config.data_directory));
+
+    config.endpoints = (1..=3).map(start_peer).collect();
+    std::fs::remove_dir_all(&config.data_directory).unwrap();
+    let archive_config = fixture.load_archive_config();
+    let store = archive_config.store.open_store(&archive_config.directory).unwrap();
+    let error = restore_validator(&config, store, false).await.unwrap_err();
+    assert!(error.to_string().contains("not switched"), "{error}");
+    assert!(!config.data_directory.exists());
 }
 
 #[test]
