@@ -16,7 +16,9 @@ use crate::lookup::BlockStream;
 use crate::segment_scan::SegmentReader;
 use crate::window::Window;
 use crate::writer::{WindowBuilder, delete_unreferenced_segments};
-use crate::{Archive, ArchiveError, Checks, FragmentWriter, Result, VerifiedWindow, WindowNumber};
+use crate::{
+    Archive, ArchiveError, Checks, FragmentWriter, Result, Tail, VerifiedWindow, WindowNumber,
+};
 
 /// Rewrites one window and its pointers from its own segments and from blocks that the caller
 /// supplies.
@@ -244,7 +246,7 @@ impl Archive {
                 }
                 break;
             }
-            match readers[0].read_child(self, repair.builder.get_last_header()).await {
+            match readers[0].read_child_with_tail(self, repair.builder.get_last_header()).await {
                 Ok(block) => {
                     causes.clear();
                     repair.add_block(block).await?;
@@ -289,12 +291,14 @@ pub(crate) struct SourceReader<'a> {
     /// With the height of its next block.
     stream: Option<(Height, BlockStream)>,
     segments: SegmentReader,
+    /// Scanned at its first use.
+    tail: Option<Tail>,
 }
 
 impl<'a> SourceReader<'a> {
     pub fn new(archive: &'a Archive, start_ms: Timestamp) -> Self {
         let numbers = archive.list_windows(start_ms..Timestamp(u64::MAX));
-        Self { archive, stream: None, segments: SegmentReader::new(archive, numbers) }
+        Self { archive, stream: None, segments: SegmentReader::new(archive, numbers), tail: None }
     }
 
     pub async fn read_child(
@@ -308,6 +312,28 @@ impl<'a> SourceReader<'a> {
             }
             result => result,
         }
+    }
+
+    /// Like [`Self::read_child`], but also reads the blocks after the archive's end.
+    async fn read_child_with_tail(
+        &mut self,
+        target: &Archive,
+        parent: &BlockHeader,
+    ) -> Result<Arc<CommittedBlock>> {
+        let error = match self.read_child(target, parent).await {
+            Err(error @ ArchiveError::NotArchived { .. }) => error,
+            result => return result,
+        };
+        // A tail can hold a discarded block that verifies, and the rebuilt window would keep it.
+        let (configurations, height) = (target.get_configurations(), parent.height.add_blocks(1));
+        if configurations.get_proofs().iter().any(|proof| proof.may_discard_height(height)) {
+            return Err(error);
+        }
+        let tail = match &mut self.tail {
+            Some(tail) => tail,
+            tail => tail.insert(self.archive.read_tail().await?),
+        };
+        tail.find_child(target, parent).await?.ok_or(error)
     }
 
     async fn read_indexed_block(&mut self, height: Height) -> Result<Arc<CommittedBlock>> {

@@ -369,7 +369,7 @@ impl Tail {
     }
 
     /// Returns the child of `parent`, verified with the configurations of `verifier`.
-    async fn find_child(
+    pub(crate) async fn find_child(
         &self,
         verifier: &Archive,
         parent: &BlockHeader,

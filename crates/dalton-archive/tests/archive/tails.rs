@@ -109,6 +109,20 @@ async fn damage_after_the_end_is_named_and_repaired_only_from_a_copy_with_its_bl
 }
 
 #[tokio::test]
+async fn a_finished_window_is_repaired_from_the_open_window_of_a_copy() {
+    let (mut history, source, store) = (create_history(), TestStore::new(), TestStore::new());
+    write_open_window(&history, &source).await;
+    history.add_transfers(3 * WINDOW_MS, 1);
+    history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+    store.set_object(&store.list_paths("segments").await[1], None).await;
+    let (archive, sources) =
+        (history.open_archive(&store).await, vec![history.open_archive(&source).await]);
+    let (summary, errors) = run_scrub(&archive, sources).await;
+    assert_eq!((summary.repaired_count, errors), (1, Vec::new()));
+    history.assert_complete(&store).await;
+}
+
+#[tokio::test]
 async fn a_writer_replaces_its_damaged_tail() {
     let (history, store) = (create_history(), TestStore::new());
     let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
