@@ -19,6 +19,8 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The time from SIGTERM to SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// After SIGKILL each thread must still be scheduled, and a node has threads with a nice value of 19.
+const KILL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Exclusive control of a testnet. Dropping it kills the processes that it started.
 #[derive(Debug)]
@@ -125,7 +127,7 @@ impl Testnet {
         if let Some(mut child) = self.archive_children.remove(&archive) {
             child.kill().and_then(|()| child.wait()).map_err(describe_io("stop", &directory))?;
         }
-        let deadline = Instant::now() + STOP_TIMEOUT;
+        let deadline = Instant::now() + KILL_TIMEOUT;
         while let Some(pid) = self.layout.find_archive_pid(archive)?.and_then(convert_pid) {
             match kill_process(pid, Signal::KILL) {
                 Ok(()) | Err(Errno::SRCH) if Instant::now() < deadline => {
@@ -154,7 +156,9 @@ impl Testnet {
         for &validator in validators {
             self.signal_validator(validator, Signal::KILL)?;
         }
-        let Some(&validator) = self.wait_for_exits(validators)?.first() else { return Ok(()) };
+        let Some(&validator) = self.wait_for_exits(validators, KILL_TIMEOUT)?.first() else {
+            return Ok(());
+        };
         Err(TestnetError::Signal { validator, cause: io::ErrorKind::TimedOut.into() })
     }
 
@@ -177,7 +181,7 @@ impl Testnet {
                 }
             }
         }
-        let remaining = self.wait_for_exits(validators)?;
+        let remaining = self.wait_for_exits(validators, STOP_TIMEOUT)?;
         self.kill_validators(&remaining)
     }
 
@@ -258,12 +262,13 @@ impl Testnet {
         }
     }
 
-    /// Returns those of `validators` that still run after [`STOP_TIMEOUT`].
+    /// Returns those of `validators` that still run after `timeout`.
     fn wait_for_exits(
         &mut self,
         validators: &[ValidatorIndex],
+        timeout: Duration,
     ) -> Result<Vec<ValidatorIndex>, TestnetError> {
-        let deadline = Instant::now() + STOP_TIMEOUT;
+        let deadline = Instant::now() + timeout;
         loop {
             self.children.retain(|validator, child| {
                 !validators.contains(validator) || matches!(child.try_wait(), Ok(None))

@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dalton_client::protocol::{
     HTTP_SUBMISSION_PATH, Hello, MAX_PENDING_QUERIES, Request, TOKEN_HEADER, encode_frame,
@@ -18,7 +18,7 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use super::fixture::{Fixture, Node, send_http_request, wait_for_archive};
 use super::walk::{list_paths, list_requests};
-use crate::support::wait_until;
+use crate::support::{TIMEOUT, wait_until};
 
 /// For each port. It is the limit of an archive.
 const CONNECTION_COUNT: usize = 2048;
@@ -174,8 +174,18 @@ async fn stall_http_readers(node: &Node, routes: &[Vec<Vec<u8>>]) -> Vec<TcpStre
 
 async fn stall_binary_readers(fixture: &Fixture, node: &Node) -> Vec<NodeConnection> {
     let (requests, mut connections) = (list_requests(fixture, fixture.heights[1]), Vec::new());
-    for _ in 0..CONNECTION_COUNT {
-        connections.push(fixture.open_connection(&node.endpoint, Some("alice")).await);
+    let mut last_success = Instant::now();
+    while connections.len() < CONNECTION_COUNT {
+        let reader = Some(fixture.load_reader("alice"));
+        match NodeConnection::open(fixture.get_context(), &node.endpoint, None, None, reader).await
+        {
+            Ok(connection) => {
+                connections.push(connection);
+                last_success = Instant::now();
+            }
+            // The handshake shares its address's turns and memory with the stalled HTTP requests.
+            Err(error) => assert!(last_success.elapsed() < TIMEOUT, "{error}"),
+        }
     }
     for (connection, request) in connections.iter_mut().zip(requests.iter().cycle()) {
         for _ in 0..MAX_PENDING_QUERIES {
