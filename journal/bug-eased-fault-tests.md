@@ -68,3 +68,5 @@ A model developer compared the scenarios, the checker and the simulator's tests 
 | `cutoff-attack-busy-clients-later-readings` with 50 ms blocks had an eighth cutoff, so that the attack could miss one | It has seven, and all must be attacked |
 | `chaos-seed-9200231` with 64 validators bounded a recovery whose measurement the next fault ends, as an independent model tester showed | It also bounds the commit gap of 5.9 s |
 | `bare-quorum-loss-bursts`, `backlog-after-heavy-loss` with 50 ms blocks and `lossy-leader-link-six-regions` had only marks that also pass without the bug | Each must fail in one of 48 seeds. They did in 6 of 40, 4 of 6 and, with 16 validators, 2 of 6 |
+| `chaos-successive-fetch-timeouts` and `overload-links-fivefold` with 64 validators had intermittent marks, although their seeds fail | They must fail. The bound of the first stays 3,100 ms instead of 3,000, because it takes 3,097 |
+| `catch-up-spare-bandwidth-4-mbit` no longer had to pause for over 2 s, and its seed does not | One of 48 seeds must, and 4 of 12 did |

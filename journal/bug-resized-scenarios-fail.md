@@ -123,3 +123,20 @@ A minimum of 0 now does. The 14,706 certified transactions and that latency are 
 
 **`cutoff-attack-untimely-unsealed-later-readings`** attacked no cutoff. A liar starts with the tactic `delay`, whose later reading ends its view before the block commits. With two liars one leads again, and then backdates.
 Each of 21 leads at most once. The variant now starts with `backdate`, and passes with the same seed and limits.
+
+**`bids-after-pause-on-slow-links`** completed with 64 validators on 88b028aa, in 47 minutes and 14 GB, and failed. Its 750 bids per second and a cutoff every 0.61 s exceed links of 20 Mbit/s.
+Commits paused for 8.8 and 44 s, 2,639 accepted bids were late, a third of the transactions had no certificate, and the validators did not converge.
+The [fix for full links](bug-full-links-stop-commits.md) holds back only transfers, which may be why; that is not traced, and no fix was attempted.
+The variant is marked with bounds from that one run. `known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits` shows the pauses with 16 validators on 8 Mbit/s.
+
+## Marks whose failure no longer occurs
+
+These keep their intermittent marks, but no seed that fails them is known.
+
+| Variant | Marked failure | Runs on 0.6.0 without it |
+| --- | --- | --- |
+| 64: `network-uplink-limit` | Late timely bids | Seeds 1 to 6; 8 runs with 31 validators and 26 with 13, on uplinks down to a quarter of the load |
+| 64: `jitter-after-slow-links` | A pause of over 2 s | Seeds 1 to 4, with up to 1.7 s; 31 runs with 16 to 40 validators, with up to 1.8 s |
+| 64: `bare-quorum-loss-bursts` | The same | Its own seed, and six with 31 validators. The file as written has failing seeds |
+| 50 ms: `censorship-with-lossy-voters`, `successive-byzantine-leaders` | A high p99; a late recovery | Six seeds each |
+| 50 ms: `liars-withhold-time-votes` | Over 18 skipped closes | 30 seeds. About half of them skip none, and so miss the minimum |

@@ -141,6 +141,43 @@ fn known_issue_slow_lossy_links_delay_the_recovery_from_a_partition_in_some_seed
 }
 
 #[test]
+#[should_panic(expected = "fails timely_inclusion")]
+fn known_issue_silent_leaders_delay_a_creation_past_its_cutoff_and_make_bids_late() {
+    assert_no_seed_fails("tests/stalls/silent-leaders-delay-creation.toml", &["timely_inclusion"]);
+}
+
+/// A cheaper run with the failure of `resized_slow::bids-after-pause-on-slow-links`.
+#[test]
+#[should_panic(expected = "fails fair_capacity")]
+fn known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits() {
+    let path = Path::new("tests/scenarios/bids-after-pause-on-slow-links.toml");
+    let mut scenario = read_resized_scenario(path, 16);
+    scenario.validators.bandwidth_mbit_per_s = Some(8.0);
+    (scenario.duration_s, scenario.load.expiry_ms) = (7.0, 10_000);
+    let known_failures = &scenario.expected_failures | &scenario.intermittent_failures;
+    let other_checks = known_failures.iter().map(String::as_str);
+    let allowed_checks = Vec::from_iter(["fair_capacity"].into_iter().chain(other_checks));
+    assert_no_scenario_seed_fails(&scenario, &allowed_checks);
+}
+
+/// The region's uplink carries a third of its load.
+#[test]
+#[should_panic(expected = "fails fair_capacity")]
+fn known_issue_a_full_uplink_of_a_region_pauses_commits_in_some_seeds() {
+    let mut scenario = read_scenario(Path::new("tests/scenarios/network-uplink-limit.toml"));
+    scenario.network.uplink_mbit_per_s.insert("us-east".to_owned(), 4.0);
+    let allowed_checks = ["fair_capacity", "latency_p99_ms", "view_change_count"];
+    assert_no_scenario_seed_fails(&scenario, &allowed_checks);
+}
+
+#[test]
+#[should_panic(expected = "fails fair_capacity")]
+fn known_issue_a_catch_up_on_loaded_links_pauses_commits_for_over_2_s_in_some_seeds() {
+    let path = "tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml";
+    assert_no_seed_fails(path, &["fair_capacity", "max_commit_gap_ms"]);
+}
+
+#[test]
 fn saturated_links_confirm_every_validator_in_other_seeds() {
     let scenario = read_scenario(Path::new("tests/scenarios/saturated-links.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 2..23), &[]);
