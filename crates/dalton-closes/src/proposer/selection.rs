@@ -272,10 +272,14 @@ impl Proposer {
         let max_count =
             (MAX_PREFETCH_LISTING_COUNT / listing_count.max(1)).max(MIN_PREFETCH_BLOCK_COUNT);
         let last_height = last_height.min(height.add_blocks(max_count));
+        let pinned_range = self.leadership.as_ref().and_then(|it| it.pinned_closes.get_range());
         while height < last_height && batches.has_spare_fetch_capacity() {
+            let pinned_closes_ms =
+                pinned_range.as_ref().map(|range| range.start.max(time_ms.add_ms(1))..range.end);
             let preferences = Preferences {
                 may_exceed_budget: true,
                 may_use_wide_windows: true,
+                pinned_closes_ms: pinned_closes_ms.as_ref(),
                 ..Preferences::default()
             };
             let period = Period { parent_time_ms: time_ms, open_close_ms: now_ms };
