@@ -82,6 +82,12 @@ In `repeated-outages-across-cutoffs.toml`, validators 0 and 2 of four pinned the
 But all four had readings, so three blocks were 4.5 s before the median. The leader now compares the voters with the union of the voters and the reachable validators.
 The scenario's error fell from 4,573 ms to 0.4 ms, and it misses 25 accepted bids with either rule. In another schedule, a bid that only such a block would take is now late.
 
+### A one-way partition (open)
+
+An independent model tester found on processes that no validator has to be paused. Two of four hear nothing across several final cutoffs, and the others date a pinned block 3.1 to 3.3 s before the median reading.
+Most honest stake votes at the next cutoff, so no exemption of the checker applies. Release 0.5.0 does the same. It is the same trade as above: without that block its bids would be late. No fix was attempted.
+`known_issue_a_one_way_partition_dates_a_pinned_block_early_in_some_seeds` shows it, in 4 of 12 seeds.
+
 ## Late votes
 
 An honest leader takes the earliest close at which [late votes](bug-late-timers-halt-quorum.md) complete a quorum, however much later they are. Two changes of that selection were built and not kept.
