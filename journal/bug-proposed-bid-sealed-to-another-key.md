@@ -19,4 +19,4 @@
 **Cost.** A proposal takes one more lookup. Python's `with_approval` needs a `Verifier` for a sealed bid, and Rust's `add_approval` has a new parameter.
 An approver who knows that the signers have since been replaced needs a new proposal.
 
-**Not changed.** A payload that does not have a sealed bid's length can still be approved, because an announced auction takes any. No amount is shown for it, and the command warns.
+A payload of another length was [refused later](bug-truncated-bid-approved.md).

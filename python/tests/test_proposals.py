@@ -66,6 +66,27 @@ def test_bid_with_an_invalid_timelock_is_not_approved(cluster: Cluster, client: 
         replace(file, proposal=proposal).with_approval(cluster.alice)
 
 
+def test_bid_with_a_truncated_payload_is_not_approved(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    file = client.propose_bid(cluster.alice, cluster.create_auction(client, DAY_MS // 11), BID)
+    bid = file.proposal.operation
+    assert isinstance(bid, SubmitBid)
+    proposal = replace(file.proposal, operation=replace(bid, payload=bid.payload[:-1]))
+    options = "--json", "--key", cluster.directory / "alice.key", "-oapproval"
+    for index, refused_file in enumerate(
+        [replace(file, proposal=proposal), OperationFile(proposal)]
+    ):
+        with pytest.raises(FormatError, match="bid_disclosure"):
+            refused_file.with_approval(cluster.alice, client.verifier)
+        with pytest.raises(FormatError, match="bid_disclosure"):
+            refused_file.open_bid()
+        refused_file.save(tmp_path / str(index))
+        process = run_process(cluster, tmp_path, "transaction", "approve", str(index), *options)
+        assert (process.returncode, (tmp_path / "approval").exists()) == (1, False), process
+        assert "bid_disclosure" in process.stdout
+
+
 def test_bid_that_is_sealed_to_another_key_is_not_approved(
     cluster: Cluster, client: Client, tmp_path: Path
 ) -> None:

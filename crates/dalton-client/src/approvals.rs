@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use dalton_sealing::{BidSealer, SEALED_BID_BYTES, SealedBid, SealingError, derive_proposal_seed};
+use dalton_sealing::{BidSealer, SealedBid, SealingError, derive_proposal_seed};
 use dalton_types::{
     AuctionId, BidContent, BidSigner, CertificateError, ChainContext, ChainId, ConfigurationProof,
     Digest, Domain, Height, KeySignature, MAX_VALIDATOR_COUNT, Operation, OperationProposal,
@@ -168,7 +168,8 @@ impl OperationFile {
         })
     }
 
-    /// Returns the content of a sealed bid, or `None` for any other operation.
+    /// Returns the content of a bid, or `None` for any other operation. Fails for every payload that
+    /// `bid_disclosure` does not open, because an offline approver cannot tell the auction's kind.
     pub fn open_bid(&self) -> Result<Option<BidContent>, ApprovalError> {
         let OperationProposal { chain_id, account, ref operation, .. } = self.proposal;
         let Operation::Bid { auction_id, bid_id, version, ref payload } = *operation else {
@@ -178,10 +179,7 @@ impl OperationFile {
             let sealer = disclosure.create_sealer(account, chain_id, auction_id).ok()?;
             BidContent::from_plaintext(&sealer.open_bid(SealedBid { bid_id, version, payload })?)
         };
-        match self.bid_disclosure.and_then(open_payload) {
-            None if payload.len() == SEALED_BID_BYTES => Err(ApprovalError::UndisclosedBid),
-            content => Ok(content),
-        }
+        self.bid_disclosure.and_then(open_payload).map(Some).ok_or(ApprovalError::UndisclosedBid)
     }
 
     /// Fails for a sealed bid unless the ledger will open it to the result of [`Self::open_bid`].

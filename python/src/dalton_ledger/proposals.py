@@ -82,7 +82,7 @@ class OperationFile:
         _native.save_file("OperationFile", path, format_json(self))
 
     def open_bid(self) -> BidContent | None:
-        """Returns `None` unless it is a sealed bid. Raises `FormatError` if that does not open."""
+        """Returns `None` unless it is a bid. Raises `FormatError` if that does not open."""
         content = json.loads(_native.open_proposed_bid(format_json(self)))
         return None if content is None else from_json(BidContent, content)
 

@@ -51,11 +51,6 @@ pub fn describe_proposal(file: &OperationFile) -> Result<Report, ApprovalError> 
     }
     if let Some(content) = content {
         text += &format_field("Sealed", format_bid_content(content));
-    } else if matches!(proposal.operation, Operation::Bid { .. }) {
-        text += &format_field(
-            "WARNING",
-            "the payload is not sealed, so a sealed auction opens it as malformed",
-        );
     }
     text += &format_field("Valid until", format_time(proposal.expiry_ms));
     let approvers = Vec::from_iter(approvals.iter().map(|approval| approval.public_key));
