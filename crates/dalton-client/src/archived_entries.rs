@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use dalton_types::{PublicKey, RulesVersion, Timestamp};
 use futures_util::future::join_all;
+use tokio::time::Instant;
 
 use crate::archives::ArchiveAnswer;
 use crate::entry_merger::EntryMerger;
@@ -94,23 +95,27 @@ impl Validators {
             let Reply::AccountStatement(page) = reply else { return Err(UNEXPECTED_REPLY) };
             Ok(Some(page))
         };
-        let answers =
-            join_all(endpoints.iter().map(|it| self.ask_archive(it, query, extract_page))).await;
+        let request_page = |endpoint| async move {
+            let started_at = Instant::now();
+            (self.ask_archive(endpoint, query, extract_page).await, started_at.elapsed())
+        };
+        let answers = join_all(endpoints.iter().map(request_page)).await;
         let is_short = |answer: &ArchiveAnswer<StatementPage>| {
             let ArchiveAnswer::Verified(page) = answer else { return false };
             let span_ms = page.next.time_ms.get_ms_since(first_ms);
             !page.is_last && page.entries.is_empty() && span_ms < MIN_EMPTY_PAGE_SPAN_MS
         };
         // Honest archives of release 0.5.0 send short pages, and hold no block of rules version 5.
-        let accepts_short_pages = answers.iter().any(is_short)
+        let accepts_short_pages = answers.iter().any(|(answer, _)| is_short(answer))
             && (self.find_newest_archived_block(endpoints).await)
                 .is_some_and(|block| block.time_votes.rules_version < RulesVersion::V5);
         let (mut merger, mut page_ends) = (EntryMerger::new(account), Vec::new());
         let (mut has_failure, mut error) = (false, LookupError::NotRetained);
-        for (endpoint, answer) in endpoints.iter().zip(answers) {
+        for (endpoint, (answer, request_duration)) in endpoints.iter().zip(answers) {
             match answer {
                 _ if is_short(&answer) && !accepts_short_pages => {
                     self.record_archive_failure(endpoint, "the page is empty and too short");
+                    self.stalls.record_failure_after(endpoint, request_duration);
                     has_failure = true;
                 }
                 ArchiveAnswer::Verified(mut page) => {
@@ -120,6 +125,7 @@ impl Validators {
                         }
                         Err(error) => {
                             self.record_archive_failure(endpoint, &error.to_string());
+                            self.stalls.record_failure_after(endpoint, request_duration);
                             has_failure = true;
                         }
                     }

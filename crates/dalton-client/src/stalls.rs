@@ -29,7 +29,12 @@ impl Stalls {
 
     /// `started_at` is the start of the request that has failed.
     pub fn record_failure(&self, endpoint: &Endpoint, started_at: Instant) {
-        if started_at.elapsed() > STALL_DURATION {
+        self.record_failure_after(endpoint, started_at.elapsed());
+    }
+
+    /// As [`Self::record_failure`], for a reply that took `request_duration` and was rejected later.
+    pub fn record_failure_after(&self, endpoint: &Endpoint, request_duration: Duration) {
+        if request_duration > STALL_DURATION {
             self.lock_times().insert(endpoint.address.clone(), Instant::now());
         }
     }

@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use dalton_client::protocol::{
@@ -387,4 +388,35 @@ async fn a_short_empty_page_is_accepted_only_before_rules_version_5() {
         let page = client.get_statement_page(PublicKey::ZERO, START_TIME_MS.into(), end_ms).await;
         assert_eq!(page.ok().map(|page| page.next), is_accepted.then_some(next));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_is_skipped_after_a_slow_short_page() {
+    let mut cluster = Cluster::start(&[1; 4]).await;
+    cluster.ledger.commit_empty_blocks(1);
+    let end_ms = START_TIME_MS.add_ms(3_600_000);
+    let mut request_counts = Vec::new();
+    cluster.config.endpoints.clear();
+    // A stall is a failure after more than 2 s.
+    for (next_ms, delay_ms) in [(end_ms, 0), (START_TIME_MS.add_ms(100), 2_500)] {
+        let (archive, address) = Mock::start(cluster.ledger.clone(), ARCHIVE_INDEX).await;
+        let request_count = Arc::new(AtomicUsize::new(0));
+        request_counts.push(request_count.clone());
+        archive.set_fault(Fault::rewrite_replies(move |_, reply| {
+            if matches!(reply, Reply::Failed(QueryError::NotRetained)) {
+                request_count.fetch_add(1, Ordering::Relaxed);
+                tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(delay_ms)));
+                let page =
+                    StatementPage { entries: Vec::new(), next: next_ms.into(), is_last: false };
+                *reply = Reply::AccountStatement(page);
+            }
+        }));
+        cluster.config.archive_addresses.push(address);
+    }
+    let client = cluster.create_client();
+    for _ in 0..2 {
+        let page = client.get_statement_page(PublicKey::ZERO, START_TIME_MS.into(), end_ms).await;
+        assert_eq!(page.unwrap().next, end_ms.into());
+    }
+    assert_eq!(request_counts[1].load(Ordering::Relaxed), 1, "the slow archive was queried again");
 }
