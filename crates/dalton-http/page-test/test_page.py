@@ -530,6 +530,7 @@ def test_halt_shows_the_cutoff_as_held(browser: Browser, tmp_path: Path) -> None
         expect(find_field(page, "Final cutoff")).to_have_text("After the market resumes")
         hold["final_cutoff_ms"] = str(final_ms)
         expect_phase("Open")
+        expect(find_field(page, "Final cutoff")).to_contain_text(re.compile(r"\d"))
         expect(page.locator("#countdown")).to_have_text(re.compile(r"^02:5\d:\d\d$"))
 
 
