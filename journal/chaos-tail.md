@@ -77,3 +77,44 @@ On 27ee4411, seeds 20000000 to 20000999 ran for each file. The next thousand was
 
 Of 194 seeds from 520000000 on, which guided no fix, none had a violation. That is too few to show a change of a rate of 0.4%.
 `chaos-successive-fetch-timeouts.toml` missed `recovery` in about 2% of its seeds, and now in none of 227. Its failing seed 45 had a Byzantine leader at a cutoff.
+
+## Fourteen of 5,000 seeds from 640000000
+
+The seeds of `chaos.toml` ran on a build with 5d74df7f, and guided no fix. No seed violated durability, agreement or the accuracy of block time.
+4,187 had a recovery. The longest of each seed, less the allowances for injected delays, was 387 ms at p50, 955 at p90, 1,565 at p99 and 2,286 at p99.9.
+
+All 14 fail with the same figures on 88b028aa, the parent of that change. Nine pass on 0.5.0. That shows no regression by itself, because other traffic gives a seed another course,
+and 0.5.0 has not run the 5,000 seeds. Times are in ms, and seeds omit their prefix 64000.
+
+| Seed | Violation | On 0.5.0 | Byzantine leaders | At fault | Cause |
+| --- | --- | --- | --- | --- | --- |
+| 1458 | `timely_inclusion`: one accepted bid is late | Passes | 4 | Product | [A creation is delayed past its cutoff](bug-silent-leaders-delay-creation.md) |
+| 4423 | `timely_inclusion`: three refused bids are late | Fails | 0 | Product | Disks stall after a restart |
+| 0108 | `recovery`, 3,022 | Fails, 3,011 | 2 | Product | A timeout per leader |
+| 1943 | `recovery`, 2,469 | 1,978 | 3 | Product | The same |
+| 2420 | `recovery`, 2,155 | 813 | 2 | Product | The same |
+| 2806 | `recovery`, 2,638 of 2,452 | Passes | 3 | Product | The same |
+| 3798 | `recovery`, 2,286 | Fails, 2,049 | 2 | Product | The same |
+| 1383 | `recovery`, 2,208 | 1,652 | 1 | Product | With a pending cutoff, its view lasts 1.4 s |
+| 4847 | `recovery`, 2,003 | 1,359 | 1 | Product | With a pending cutoff, its view lasts 1.2 s |
+| 2154 | `recovery`, 2,009 | 1,150 | 1 | Product | After a restart of all, its view lasts until 1.2 s. Split requests then end the next view within 0.4 s |
+| 1953 | `recovery`, 3,457 of 2,887 | Fails, 3,846 | 1 | Product | The link delay rises, and its view lasts 2.3 s |
+| 2825 | `fair_capacity`: the first commit takes 2,267 | Passes | 0 | Product | View requests during the start |
+| 0811 | `recovery`, 4,912 | Fails, 4,932 | 0 | Checker | No allowance for slow disks |
+| 2573 | `bounded_influence` | Passes | 0 | Checker | Cutoff votes count as time votes |
+
+No fix was attempted for any of them. `tests/simulate.rs` has an expected failure each for 4423, 1953, 2825, 0811 and 2573. The other causes had one.
+
+- **1458.** Four leaders in a row hide batches and commit nothing for 5.7 s, without an outage. The notice is 3 s, so nobody votes at the cutoff, and its close is `missed`.
+  With a notice of 6 s the pause is as long, and no bid is late.
+- **4423.** All validators restart 8 s before a sealed cutoff. From 2.6 s before it, their log syncs take 1.9 s. All five honest ones refuse three timely bids, and the close is `partial`.
+  By the code, they have no durable slot left, because a validator has no extended bid slots [for 31 s after a restart](../docs/capacity.md#bids). Without the kills, or without the stall, no bid is refused.
+  The documented guarantee covers only accepted bids, but the checker also counts a bid's arrival.
+- **1953.** Most links gain 241 ms, and the next leader is silent. No honest validator's commit timeout expires in 2 s. The view ends only because the leader loses its quorum while connections are replaced.
+  Without the delays the longest recovery is 490 ms, and with a leader that proposes it is 138. The delay is probably taken for a queue, and the overload adds 2 s. No log confirms that, or shows why the connections are replaced.
+- **2825.** Seven validators without liars start on links with round trips of 325 ms and 1% loss in bursts. While the links come up, single validators request later views, and those requests are permanent.
+  They add up to end two views of honest leaders, the second after its proposals.
+- **0811.** Log syncs take 1.3 s, so the limit should be over 7 s. A validator loses its stake during the wait. The checker then looks for a quorum of the new stakes among the members of the wait's start,
+  finds none, and allows 0 ms (`compute_injected_wait_ms`). Without the stake change, commits pause for the same 2.9 s and the seed passes.
+- **2573.** A leader proposes a creation and loses its disk. The next leader's block is dated 3 ms too late for the notice of 2 s, so that auction never exists.
+  Five validators still cast [cutoff votes](../docs/cutoffs.md#votes-without-a-quorum) at its close, without time votes, and `check_skipped_close` counts them. Seeds 49 and 158 of `chaos-seed-9200231.toml` show the same violation.

@@ -74,12 +74,52 @@ fn two_one_way_cuts_at_an_honest_leader_pause_commits_for_under_2_s_in_other_see
 #[test]
 #[should_panic(expected = "fails recovery")]
 fn known_issue_random_faults_delay_a_recovery_in_some_seeds() {
-    let scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
     for seed in [410_000_034, 410_000_054, 410_000_164] {
-        let reports = simulate_seeds(&scenario, seed..seed + 1);
-        assert_only_allowed_failures(&reports, &["recovery"]);
-        assert!(list_failed_checks(&reports[0]).is_empty(), "seed {seed} fails recovery");
+        assert_chaos_seed_passes(seed, "recovery");
     }
+}
+
+/// Most links gain 241 ms during the outage, and the next leader is silent.
+#[test]
+#[should_panic(expected = "fails recovery")]
+fn known_issue_a_silent_leader_keeps_its_view_for_2_s_after_the_link_delay_rises() {
+    assert_chaos_seed_passes(640_001_953, "recovery");
+}
+
+/// The seed has no liar. Its links lose 1% of their packets in bursts.
+#[test]
+#[should_panic(expected = "fails fair_capacity")]
+fn known_issue_view_requests_on_lossy_links_delay_the_first_commit() {
+    assert_chaos_seed_passes(640_002_825, "fair_capacity");
+}
+
+/// All validators restart 8 s before a cutoff, and their log syncs then take 1.9 s.
+#[test]
+#[should_panic(expected = "fails timely_inclusion")]
+fn known_issue_restarted_validators_with_stalled_disks_refuse_timely_bids() {
+    assert_chaos_seed_passes(640_004_423, "timely_inclusion");
+}
+
+/// A false violation: log syncs take 1.3 s, and the limit has no allowance for them.
+#[test]
+#[should_panic(expected = "fails recovery")]
+fn known_issue_the_checker_omits_slow_disks_from_a_recovery_with_a_stake_change() {
+    assert_chaos_seed_passes(640_000_811, "recovery");
+}
+
+/// A false violation: only a discarded block had created the cutoff whose close is skipped.
+#[test]
+#[should_panic(expected = "fails bounded_influence")]
+fn known_issue_the_checker_takes_cutoff_votes_for_time_votes() {
+    assert_chaos_seed_passes(640_002_573, "bounded_influence");
+}
+
+/// Panics with "fails `check`" only if no other check fails.
+fn assert_chaos_seed_passes(seed: u64, check: &str) {
+    let scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
+    let reports = simulate_seeds(&scenario, seed..seed + 1);
+    assert_only_allowed_failures(&reports, &[check]);
+    assert!(list_failed_checks(&reports[0]).is_empty(), "seed {seed} fails {check}");
 }
 
 /// `recovery_max_ms` includes the time for which a further fault restarts the limit of `recovery`.
