@@ -83,7 +83,8 @@ Of 194 seeds from 520000000 on, which guided no fix, none had a violation. That 
 The seeds of `chaos.toml` ran on a build with 5d74df7f, and guided no fix. No seed violated durability, agreement or the accuracy of block time.
 4,187 had a recovery. The longest of each seed, less the allowances for injected delays, was 387 ms at p50, 955 at p90, 1,565 at p99 and 2,286 at p99.9.
 
-All 14 fail with the same figures on 88b028aa, the parent of that change. Nine pass on 0.5.0. That shows no regression by itself, because other traffic gives a seed another course,
+All 14 fail with the same figures on 88b028aa, the parent of that change, and after 925fdaf4.
+Nine pass on 0.5.0. That shows no regression by itself, because other traffic gives a seed another course,
 and 0.5.0 has not run the 5,000 seeds. Times are in ms, and seeds omit their prefix 64000.
 
 | Seed | Violation | On 0.5.0 | Byzantine leaders | At fault | Cause |

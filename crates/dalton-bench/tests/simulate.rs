@@ -200,6 +200,13 @@ fn known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits() {
     assert_no_scenario_seed_fails(&scenario, &allowed_checks);
 }
 
+#[test]
+#[should_panic(expected = "fails median_accuracy")]
+fn known_issue_a_one_way_partition_dates_a_pinned_block_early_in_some_seeds() {
+    let path = "tests/stalls/one-way-partition-at-pinned-close.toml";
+    assert_no_seed_fails(path, &["median_accuracy"]);
+}
+
 /// The region's uplink carries a third of its load.
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
