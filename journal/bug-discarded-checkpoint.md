@@ -13,3 +13,20 @@
 **Test.** `commands_name_a_checkpoint_that_a_recovery_has_discarded`.
 
 **Cost.** One more query in `validator list`, and a second opening of the store in `archive verify`. Commands that use validators report the conflict only at their timeout, and `validator propose` does not notice it.
+
+## Two gaps of that fix
+
+Another independent model tester found both on processes. Each test was seen to fail first.
+
+| Gap | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After one more update, commands blamed every honest validator again | The next proof fails against the discarded one, and that error preceded the comparison | The comparison runs after any error but a timeout | `commands_name_a_discarded_checkpoint_after_a_later_update` |
+| A stored recovery that retired keys had signed blocked a repair, and the message blamed a correct checkpoint. This was a regression | `archive verify` believed the store alone | If a block of the validators verifies against the checkpoint, the store counts as damaged | `a_stored_recovery_that_the_running_chain_contradicts_is_damage` |
+
+**Cost.** `archive verify` too reports a discarded checkpoint only at its timeout. A node that serves an invalid proof is asked once more.
+
+## Open
+
+The same tester found that a validator with the discarded update serves its proof for 5 to 7 s after each start, until it exits. 9 of 40 new clients stored it, and then failed with the message above.
+`known_issue_a_new_client_stores_the_discarded_update_of_one_validator` shows it. No fix was attempted. There are two to try:
+a client could store a proof only once a recent block has verified under it, or the validator could record why it exited, and refuse later starts. The second does not cover the first start, or a liar.

@@ -128,6 +128,7 @@ Each of 21 leads at most once. The variant now starts with `backdate`, and passe
 Commits paused for 8.8 and 44 s, 2,639 accepted bids were late, a third of the transactions had no certificate, and the validators did not converge.
 The [fix for full links](bug-full-links-stop-commits.md) holds back only transfers, which may be why; that is not traced, and no fix was attempted.
 The variant is marked with bounds from that one run. `known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits` shows the pauses with 16 validators on 8 Mbit/s.
+**In that smaller case 0.6.0 is worse than 0.5.0.** Seeds 1 to 3 pause for 4.7, 6.0 and 4.5 s instead of 2.7, 4.4 and 2.4 s, and 1,801, 1,142 and 1,052 accepted bids are late instead of 925, 1,036 and 1,462. Release 0.5.0 has not run with 64 validators.
 
 ## Marks whose failure no longer occurs
 

@@ -155,11 +155,13 @@ impl SharedConfigurations {
         response: &Response,
     ) -> Result<(), ConnectionError> {
         if !self.covers_response(response) {
-            Box::pin(self.fetch_proofs(sender, transport)).await?;
+            let fetch_result = Box::pin(self.fetch_proofs(sender, transport)).await;
             let is_covered = self.covers_response(response);
-            if !is_covered {
+            // The successors of a recovery are invalid after a proof that it has discarded.
+            if !is_covered && !matches!(fetch_result, Err(ConnectionError::TimedOut(_))) {
                 Box::pin(self.detect_conflict(sender, transport)).await?;
             }
+            fetch_result?;
             require_condition(is_covered, "it names a configuration that it does not prove")?;
         }
         Ok(())

@@ -70,7 +70,11 @@ impl Arguments {
         if !self.repair_from.is_empty() {
             open_store(&self.store)?.restore_deleted_archive().await.map_err(convert_error)?;
         }
-        check_checkpoint(&self.store, &context).await?;
+        if let Err(error) = check_checkpoint(&self.store, &context).await {
+            // If the validators' block verifies against the checkpoint, the store is the one that is wrong.
+            let Ok(client) = self.connection.create_client() else { return Err(error) };
+            client.get_block(None, false).await.map_err(|_| error)?;
+        }
         let archive = open_archive(&self.store, &context).await?;
         let confirmed_height = match self.to_height {
             None => self.find_confirmed_height(&archive).await,

@@ -158,22 +158,24 @@ fn a_checkpoint_with_changes_cannot_start_a_new_chain() {
     workspace.assert_error(1, init, "the chain has started");
 }
 
-#[test]
-fn commands_name_a_checkpoint_that_a_recovery_has_discarded() {
+fn run_script(workspace: &Workspace, script: &str) {
+    let output = workspace.create_command("sh").args(["-c", script]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// Runs a recovered chain in `testnet`. `other` holds the stopped chain with the update that the recovery
+/// has discarded, and `kept` the state of a client that has stored that update.
+fn discard_update() -> Workspace {
     let workspace = Workspace::new();
-    let run_script = |script: &str| {
-        let output = workspace.create_command("sh").args(["-c", script]).output().unwrap();
-        assert!(output.status.success(), "{output:?}");
-    };
     workspace.run_json(0, "testnet start --archives 1");
     workspace.run_json(0, "testnet stop");
-    run_script("cp -a testnet backup && cp -p testnet/operator.key .");
+    run_script(&workspace, "cp -a testnet backup && cp -p testnet/operator.key .");
     workspace.run_json(0, "testnet start");
     change_stake(&workspace, "update", 2);
     let exported = workspace.run_json(0, "chain checkpoint -o checkpoint.json");
     assert_eq!(exported["configuration_number"], 2);
     workspace.run_json(0, "testnet stop");
-    run_script("rm -r testnet && mv backup testnet && mv state kept");
+    run_script(&workspace, "mv testnet other && mv backup testnet && mv state kept");
 
     let run_recovery_step = |step: &str, index: usize| {
         let config = format!("--config testnet/validator-{index}/config.toml");
@@ -194,14 +196,78 @@ fn commands_name_a_checkpoint_that_a_recovery_has_discarded() {
         let output = workspace.create_command("find").arg(&proof_directory).output().unwrap();
         String::from_utf8(output.stdout).unwrap().lines().any(|path| path.ends_with("0002"))
     });
+    workspace
+}
 
-    run_script("rm -rf state && mv kept state");
+/// Stops the chain in `testnet`, and exchanges its directory with `other`.
+fn swap_chains(workspace: &Workspace) {
+    workspace.run_json(0, "testnet stop");
+    run_script(workspace, "mv testnet previous && mv other testnet && mv previous other");
+}
+
+#[test]
+fn commands_name_a_checkpoint_that_a_recovery_has_discarded() {
+    assert_commands_name_checkpoint(&discard_update(), 5);
+}
+
+#[test]
+fn commands_name_a_discarded_checkpoint_after_a_later_update() {
+    let workspace = discard_update();
+    change_stake(&workspace, "later", 3);
+    // The transfer is not sent, because every status names an unknown configuration.
+    assert_commands_name_checkpoint(&workspace, 1);
+}
+
+#[test]
+fn a_stored_recovery_that_the_running_chain_contradicts_is_damage() {
+    let workspace = discard_update();
+    let transfer =
+        workspace.run_json(0, "transfer --key operator.key --to testnet/bob.key --amount 1");
+    let height = transfer["height"].as_u64().unwrap();
+    wait_until("the archive has stored a block after the recovery", || {
+        let output =
+            workspace.create_command(PROGRAM).args(["archive", "status", "--json"]).output();
+        let status: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        status["archives"][0]["status"]["stored_height"].as_u64() >= Some(height)
+    });
+    swap_chains(&workspace);
+    run_script(&workspace, "rm -rf state && mv kept state");
+    workspace.run_json(0, "testnet start");
+    let text = workspace.run_text(6, "archive verify other/archive-0/store --timeout 60s");
+    assert!(!text.contains("has discarded"), "{text}");
+}
+
+#[test]
+#[should_panic(expected = "has discarded configuration 2 of the checkpoint")]
+fn known_issue_a_new_client_stores_the_discarded_update_of_one_validator() {
+    let workspace = discard_update();
+    swap_chains(&workspace);
+    run_script(&workspace, "rm -rf state");
+    {
+        let _testnet = workspace.stop_testnet_and_keep_ports();
+        let _node = workspace.spawn_command("node start --config testnet/validator-3/config.toml");
+        wait_until("the client has stored the validator's proofs", || {
+            let mut list = workspace.create_command(PROGRAM);
+            list.args(["validator", "list", "--timeout", "2s"]).output().unwrap();
+            let mut find = workspace.create_command("find");
+            !find.args(["state", "-type", "f"]).output().unwrap().stdout.is_empty()
+        });
+    }
+    swap_chains(&workspace);
+    workspace.run_json(0, "testnet start");
+    workspace.run_text(0, "validator list --timeout 30s");
+}
+
+fn assert_commands_name_checkpoint(workspace: &Workspace, transfer_code: i32) {
+    run_script(workspace, "rm -rf state && mv kept state");
     let transfer = "transfer --key operator.key --to testnet/bob.key --amount 1";
-    let commands =
-        [("archive verify testnet/archive-0/store", 1), ("validator list", 1), (transfer, 5)];
+    let commands = [
+        ("archive verify testnet/archive-0/store", 1),
+        ("validator list", 1),
+        (transfer, transfer_code),
+    ];
     std::thread::scope(|scope| {
         for (command, expected_code) in commands {
-            let workspace = &workspace;
             scope.spawn(move || {
                 let text = workspace.run_text(expected_code, &format!("{command} --timeout 30s"));
                 assert!(text.contains("has discarded configuration 2 of the checkpoint"), "{text}");
@@ -209,6 +275,6 @@ fn commands_name_a_checkpoint_that_a_recovery_has_discarded() {
             });
         }
     });
-    run_script("rm -r state");
+    run_script(workspace, "rm -r state");
     workspace.run_json(0, transfer);
 }
