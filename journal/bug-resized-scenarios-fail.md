@@ -116,7 +116,7 @@ none of 20 seeds fails before or after, and the longest recoveries are 1,223 and
 `chaos-seed-9200231` has its attack again. With 50 ms blocks, `chaos-successive-fetch-timeouts` now lacks the false cutoff report, which needs a liar to lead at a cutoff.
 That occurred in 8 of seeds 1 to 20 before the [changes to views](bug-hidden-outage-keeps-deadlines.md) and the others of this release, and in 4 after them. **The attack is optional in that one variant.** One of those seeds missed `recovery` before, and none after.
 
-## Two variants outside CI
+## Three variants outside CI
 
 **`overload-links-large-packets`** failed despite its marks. Its median latency of 5.4 s exceeds the overload of 4.5 s, so the goodput has no figure, and no `[failure_bounds]` could admit that.
 A minimum of 0 now does. The 14,706 certified transactions and that latency are bounded instead, and the first commit's 3.7 s must fail `fair_capacity`, which was intermittent. Seed and limits are unchanged.
@@ -141,3 +141,12 @@ These keep their intermittent marks, but no seed that fails them is known.
 | 64: `bare-quorum-loss-bursts` | The same | Its own seed, and six with 31 validators. The file as written has failing seeds |
 | 50 ms: `censorship-with-lossy-voters`, `successive-byzantine-leaders` | A high p99; a late recovery | Six seeds each |
 | 50 ms: `liars-withhold-time-votes` | Over 18 skipped closes | 30 seeds. About half of them skip none, and so miss the minimum |
+
+## The simulations outside CI
+
+On 88b028aa, 71 of the 95 `resized_slow::` and ignored `shipped::` tests ran once each. 68 passed with their marks, and the other three are [above](#three-variants-outside-ci).
+Among the 68 are the drift and the 21 liars 2 s ahead with 64 validators. The later [change to votes without a quorum](bug-votes-without-quorum-leave-gaps.md) was not in that build. These did not run, for lack of CPU time:
+
+- `resized_slow::` `catch-up-under-flood`, `delay-added`, `delay-from-start`, `drift-with-asymmetry`, `halt-1h`, `hidden-drift`, `holdover`, `liars-ramping`, `no-commits-1h`, `no-commits-2min`, `no-quorum-1h`, `no-quorum-2min`,
+  `peak-transfer-burst`, `quorum-needs-lagging-validator-with-load` and `slow-disk-withheld-votes`.
+- `shipped::cutoff-attack-` `delayed`, `one-paused`, `packet-loss`, `packet-loss-early-creation`, `packet-loss-early-creation-later-readings`, `unsealed`, `untimely`, `untimely-unsealed` and `untimely-unsealed-later-readings`.

@@ -45,5 +45,21 @@ A third comparison ran 55bca27a, which has the fixes of stalls, the second set o
 
 No difference exceeds that noise, and only the last pair is undisturbed. In it the reference load took 7% more CPU time. With 16 validators and the data in memory, the runs show neither the probes of 24 or more validators nor the cost of the log frames on a disk.
 
+The last comparison ran fa8d5572, which has every fix of the release. Other guests disturbed the first run of 0.5.0:
+
+| Figure, in the order of the runs | 0.5.0 | fa8d5572 |
+| --- | --- | --- |
+| Time that the cores waited for the host, s | 312; 5; 0 | 20; 3; 1 |
+| Reference load, committed tx/s | 39,851; 40,018; 40,021 | 40,019; 40,019; 40,024 |
+| Its p99, ms | 840; 556; 562 | 558; 555; 564 |
+| Its cores per validator | 0.79; 0.61; 0.57 | 0.65; 0.61; 0.63 |
+| Its clients' threads, % of a core | 6.6; 6.7; 6.1 | 7.9; 7.2; 7.9 |
+| Peak, bids' p99, ms | 585; 689; 707 | 659; 665; 706 |
+| Its missed bids | 0; 0; 0 | 0; 0; 0 |
+| Its p99 of all transactions, ms | 5,052; 3,245; 2,143 | 3,320; 2,421; 2,315 |
+
+Latency and throughput do not differ beyond the spread. The clients' threads take about a fifth more CPU time, and a validator 0 and 10% more in the two undisturbed pairs.
+Both commits miss the peak's bounds on throughput and on the worst second in every run, and the bids' 700 ms in one.
+
 The load generator uses neither TLS nor private reads, and the runs have no archive. So they do not show what the turns cost a TLS handshake, nor the cost of the lookups before pruning.
 Each bug's file has its costs in availability and formats.
