@@ -125,7 +125,8 @@ A minimum of 0 now does. The 14,706 certified transactions and that latency are 
 Each of 21 leads at most once. The variant now starts with `backdate`, and passes with the same seed and limits.
 
 **`bids-after-pause-on-slow-links`** completed with 64 validators on 88b028aa, in 47 minutes and 14 GB, and failed. Its 750 bids per second and a cutoff every 0.61 s exceed links of 20 Mbit/s.
-Commits paused for 8.8 and 44 s, 2,639 accepted bids were late, a third of the transactions had no certificate, and the validators did not converge.
+Commits paused for 8.8 and 44 s, 2,639 accepted bids were late, a third of the transactions had no certificate, and the validators did not converge. Closes with a quorum were skipped too, and whether the product or the checker is wrong there is not traced.
+The mark bounds neither the 44 s, which are outside the measured period, nor the convergence.
 The [fix for full links](bug-full-links-stop-commits.md) holds back only transfers, which may be why; that is not traced, and no fix was attempted.
 The variant is marked with bounds from that one run. `known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits` shows the pauses with 16 validators on 8 Mbit/s.
 **In that smaller case 0.6.0 is worse than 0.5.0.** Seeds 1 to 3 pause for 4.7, 6.0 and 4.5 s instead of 2.7, 4.4 and 2.4 s, and 1,801, 1,142 and 1,052 accepted bids are late instead of 925, 1,036 and 1,462. Release 0.5.0 has not run with 64 validators.

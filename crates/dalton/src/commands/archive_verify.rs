@@ -71,6 +71,10 @@ impl Arguments {
             open_store(&self.store)?.restore_deleted_archive().await.map_err(convert_error)?;
         }
         if let Err(error) = check_checkpoint(&self.store, &context).await {
+            let error = error.context(
+                "no validator's block verifies against the checkpoint. A store can be forged, so \
+                 keep the checkpoint unless the validators' operators confirm a recovery",
+            );
             // If the validators' block verifies against the checkpoint, the store is the one that is wrong.
             let Ok(client) = self.connection.create_client() else { return Err(error) };
             client.get_block(None, false).await.map_err(|_| error)?;

@@ -207,19 +207,18 @@ fn swap_chains(workspace: &Workspace) {
 
 #[test]
 fn commands_name_a_checkpoint_that_a_recovery_has_discarded() {
-    assert_commands_name_checkpoint(&discard_update(), 5);
+    assert_commands_name_checkpoint(&discard_update());
 }
 
 #[test]
 fn commands_name_a_discarded_checkpoint_after_a_later_update() {
     let workspace = discard_update();
     change_stake(&workspace, "later", 3);
-    // The transfer is not sent, because every status names an unknown configuration.
-    assert_commands_name_checkpoint(&workspace, 1);
+    assert_commands_name_checkpoint(&workspace);
 }
 
-#[test]
-fn a_stored_recovery_that_the_running_chain_contradicts_is_damage() {
+/// Returns a stopped chain with the update, whose client has stored it. `other` holds the recovery's store.
+fn contradict_stored_recovery() -> Workspace {
     let workspace = discard_update();
     let transfer =
         workspace.run_json(0, "transfer --key operator.key --to testnet/bob.key --amount 1");
@@ -232,6 +231,20 @@ fn a_stored_recovery_that_the_running_chain_contradicts_is_damage() {
     });
     swap_chains(&workspace);
     run_script(&workspace, "rm -rf state && mv kept state");
+    workspace
+}
+
+#[test]
+#[should_panic(expected = "keep the checkpoint unless")]
+fn known_issue_a_stored_recovery_blames_the_checkpoint_while_no_validator_answers() {
+    let workspace = contradict_stored_recovery();
+    let _testnet = workspace.stop_testnet_and_keep_ports();
+    workspace.run_text(6, "archive verify other/archive-0/store --timeout 1s");
+}
+
+#[test]
+fn a_stored_recovery_that_the_running_chain_contradicts_is_damage() {
+    let workspace = contradict_stored_recovery();
     workspace.run_json(0, "testnet start");
     let text = workspace.run_text(6, "archive verify other/archive-0/store --timeout 60s");
     assert!(!text.contains("has discarded"), "{text}");
@@ -258,21 +271,22 @@ fn known_issue_a_new_client_stores_the_discarded_update_of_one_validator() {
     workspace.run_text(0, "validator list --timeout 30s");
 }
 
-fn assert_commands_name_checkpoint(workspace: &Workspace, transfer_code: i32) {
+fn assert_commands_name_checkpoint(workspace: &Workspace) {
     run_script(workspace, "rm -rf state && mv kept state");
     let transfer = "transfer --key operator.key --to testnet/bob.key --amount 1";
-    let commands = [
-        ("archive verify testnet/archive-0/store", 1),
-        ("validator list", 1),
-        (transfer, transfer_code),
-    ];
+    let check_command = |command: &str| {
+        let mut process = workspace.create_command(PROGRAM);
+        let output = process.args(command.split(' ')).args(["--timeout", "30s"]).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        // The transfer is sent only if statuses arrive before the blocks that end the connections.
+        let is_sent = command == transfer && !text.contains("nothing was submitted");
+        assert_eq!(output.status.code(), Some(if is_sent { 5 } else { 1 }), "{text}");
+        assert!(text.contains("has discarded configuration 2 of the checkpoint"), "{text}");
+        assert!(text.contains("state/dalton/checkpoints") && !text.contains("damaged"), "{text}");
+    };
     std::thread::scope(|scope| {
-        for (command, expected_code) in commands {
-            scope.spawn(move || {
-                let text = workspace.run_text(expected_code, &format!("{command} --timeout 30s"));
-                assert!(text.contains("has discarded configuration 2 of the checkpoint"), "{text}");
-                assert!(text.contains("state/dalton/checkpoints") && !text.contains("damaged"));
-            });
+        for command in ["archive verify testnet/archive-0/store", "validator list", transfer] {
+            scope.spawn(move || check_command(command));
         }
     });
     run_script(workspace, "rm -r state");
