@@ -22,3 +22,10 @@ Without a halt a postponement is possible only until 2 s before the cutoff, so t
 **Fix.** Both state it now. `tests/test_held_postponement.py` fails without it, and the failed recording passes offline.
 
 **Cost.** The first phase of a local run can take a few seconds longer. The product is unchanged.
+
+## A postponement after a recovery
+
+CI failed `auction_controls`, `auction_lifecycle` and `signed_state` once more. The run's chain recovery voided an auction with `shares_lost`, and the auctioneer postponed it over 2 s before its cutoff.
+The ledger answered `auction_already_cancelled`, as `docs/ledger.md` says for rules version 5. The model knew only cancellations, and expected `applied`.
+
+**Fix.** The model refuses every control of an auction that is no longer open. `tests/test_voided_auction_controls.py` fails without it. The product is unchanged.

@@ -509,7 +509,10 @@ class AuctionModel:
             return Result.MISSING_ROLE
         if auction.is_cancelled:
             return Result.AUCTION_ALREADY_CANCELLED
-        return Result.CUTOFF_TOO_NEAR if self.is_too_near(auction) else Result.APPLIED
+        if self.is_too_near(auction):
+            return Result.CUTOFF_TOO_NEAR
+        # A chain recovery voids auctions before their cutoff.
+        return Result.APPLIED if auction in self.open_auctions else Result.AUCTION_ALREADY_CANCELLED
 
     def is_too_near(self, auction: Auction) -> bool:
         is_held = auction in self.open_auctions and self.is_held(auction)
