@@ -204,6 +204,9 @@ class Auction:
     def list_funded_bidders(self) -> set[bytes]:
         return self.limits.keys() - self.unopened_bidders
 
+    def list_lending_bidders(self) -> set[bytes]:
+        return set() if self.terms.is_auctioneer_lending else self.list_funded_bidders()
+
     def list_borrowers(self) -> set[bytes]:
         return self.list_funded_bidders() if self.terms.is_auctioneer_lending else {self.auctioneer}
 
@@ -890,6 +893,14 @@ class AuctionModel:
             if later.terms.is_auctioneer_lending == terms.is_auctioneer_lending:
                 later.add_to_limits(bidder, -total_cents)
 
+    def may_settle(self, auction: Auction) -> bool:
+        """`auction` waits for the earlier ones that have its auctioneer or one of its lenders."""
+        return not auction.is_waiting and not any(
+            item.auctioneer == auction.auctioneer
+            or item.list_lending_bidders() & auction.list_lending_bidders()
+            for item in self.queue[: self.queue.index(auction)]
+        )
+
     def end_auction(
         self, actual: SealedAuction, settlements: list[Settlement], header: Header
     ) -> None:
@@ -908,8 +919,7 @@ class AuctionModel:
             )
             self.compare_auction(actual, auction, VoidReason.OPENING_TIMEOUT)
         else:
-            is_next = auction is self.queue[0] and not auction.is_waiting
-            self.lifecycle.add_case(is_next, f"{name} settles out of order")
+            self.lifecycle.add_case(self.may_settle(auction), f"{name} settles out of order")
             self.compare_auction(actual, auction, None)
             auction.result, expected = self.open_bids(auction)
             self.awards.add_case(
