@@ -164,8 +164,15 @@ def test_events_of_another_block(recording: Evidence) -> None:
 
 
 def find_collection(recording: Evidence) -> LoanPayment:
+    """A repayment in a grace period also has interest until the maturity."""
+    operations = (item.operation for item in recording.transactions.values())
+    loan_ids = {item.loan_id for item in operations if isinstance(item, Repayment)}
     return find_event(
-        recording, LoanPayment, lambda item: item.loan.accrued_until_ms == item.loan.maturity_ms
+        recording,
+        LoanPayment,
+        lambda item: (
+            item.loan.accrued_until_ms == item.loan.maturity_ms and item.loan.id not in loan_ids
+        ),
     )
 
 
@@ -215,10 +222,13 @@ def test_validator_without_state(recording: Evidence, value_type: type) -> None:
 
 
 def test_money_created(recording: Evidence) -> None:
-    last = [item for _, item in recording.list_statements() if isinstance(item, AccountStatement)][
-        -1
-    ]
-    reply = forge_statement(replace(last, balance_cents=(last.balance_cents or 0) + 1))
+    """The readback also queries the accounts whose registration has expired."""
+    *_, (last, balance_cents) = (
+        (item, item.balance_cents)
+        for _, item in recording.list_statements()
+        if isinstance(item, AccountStatement) and item.balance_cents is not None
+    )
+    reply = forge_statement(replace(last, balance_cents=balance_cents + 1))
     tampered = add_answer(recording, AccountQuery(last.public_key, last.height), reply, 0)
     assert_detected(auctions.check_money_conserved, recording, tampered, f"height {last.height}")
 

@@ -15,13 +15,17 @@ from promise_check.formats.transactions import Bid, Refusal, Result, Transaction
 
 
 def find_complete_auction(recording: Evidence) -> AuctionChange:
-    """`complete_close` judges only original cutoffs, so an extended auction does not qualify."""
+    """`complete_close` judges only original cutoffs, so an extended auction does not qualify.
+
+    Neither does one that a recovery has voided between its close and its cutoff.
+    """
     times = availability.list_auction_times(recording)
     return find_event(
         recording,
         AuctionChange,
         lambda item: (
             item.auction.summary.close_status == CloseStatus.COMPLETE
+            and item.auction.summary.closing_height is not None
             and item.auction.id in times
             and item.auction.terms.cutoff_ms == times[item.auction.id].cutoff_ms
         ),

@@ -1,6 +1,5 @@
 """Two auctioneers' auctions that await their settlement together, which few recordings have."""
 
-
 import pytest
 
 from promise_check.checks.auction_model import AuctionModel
