@@ -218,3 +218,34 @@ fn known_issue_last_second_bids_that_exhaust_the_cpu_are_late() {
         assert!(late_count == 0, "{late_count} accepted bids are late");
     }
 }
+
+/// Returns the reports of up to 12 runs of a file in `scenarios/`.
+fn run_shipped_scenario(name: &str) -> impl Iterator<Item = Value> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name);
+    let directory = create_directory(&fs::read_to_string(path).unwrap());
+    (0..12).map(move |_| {
+        serde_json::from_slice(&create_run_command(&directory).output().unwrap().stdout).unwrap()
+    })
+}
+
+#[test]
+#[ignore = "needs --release and an idle host with 32 cores, which it saturates"]
+#[should_panic(expected = "accepted bids are missed")]
+fn known_issue_the_reference_load_on_one_host_misses_accepted_bids() {
+    for report in run_shipped_scenario("cutoff-attack.toml") {
+        assert_eq!(report["late_bids_counted"], 0, "{report:#}");
+        let missed_count = report["missed_accepted_bid_count"].as_u64().unwrap();
+        assert!(missed_count == 0, "{missed_count} accepted bids are missed");
+    }
+}
+
+#[test]
+#[ignore = "needs --release and an idle host with 32 cores"]
+#[should_panic(expected = "bid_latency_p99_ms exceeds 700")]
+fn known_issue_a_peak_on_one_host_exceeds_the_bid_latency_bound() {
+    for report in run_shipped_scenario("cutoff-peak.toml") {
+        assert_eq!(report["missed_accepted_bid_count"], 0, "{report:#}");
+        let latency_ms = report["bid_latency_p99_ms"].as_f64().unwrap();
+        assert!(latency_ms <= 700.0, "bid_latency_p99_ms exceeds 700: {latency_ms}");
+    }
+}
