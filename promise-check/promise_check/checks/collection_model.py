@@ -90,7 +90,7 @@ class CollectionModel:
     def has_round_before(self, account: bytes, time_ms: int) -> bool:
         earlier = self.loans.list_maturing_debts(time_ms - 1)
         return (
-            any(account in (debt.loan.borrower, debt.loan.lender) for debt in earlier)
+            any(debt.is_lender_or_debtor(account) for debt in earlier)
             or any(receipt_ms < time_ms for receipt_ms in self.receipts[account])
             or (account in self.round_accounts and self.last_round_ms < time_ms)
         )
@@ -290,6 +290,9 @@ class Round:
             network.waiting.add(index)
             network.indebted.add(index)
             cash_cents = 0
+        elif account in self.locked_borrowers:
+            # It owes its lenders no money, so they do not wait for it.
+            network.postponed.add(index)
         if owed_cents and not (index in network.waiting and index in network.indebted):
             step_count += self.auctions.count_correction_steps(time_ms)
         self.auctions.release_hold(account, min(hold_cents, cash_cents))

@@ -43,6 +43,12 @@ class Debt:
     def get_due_cents(self) -> int:
         return max(0, self.loan.principal_cents + self.loan.interest_cents)
 
+    def is_lender_or_debtor(self, account: bytes) -> bool:
+        """Under a negative rate, a refinancing can leave an active loan that owes 0."""
+        if account != self.loan.borrower:
+            return account == self.loan.lender
+        return self.is_in_arrears or self.accrue_interest(self.loan.maturity_ms).get_due_cents() > 0
+
     def get_replaceable_cents(self) -> int:
         is_active = self.loan.status == LoanStatus.ACTIVE
         return min(self.loan.principal_cents, self.get_due_cents()) if is_active else 0
@@ -89,10 +95,9 @@ class LoanModel:
         ]
 
     def has_unpaid_loan(self, account: bytes, last_maturity_ms: int) -> bool:
-        loans = (self.debts[loan_id].loan for loan_id in self.unpaid_ids)
         return any(
-            loan.maturity_ms <= last_maturity_ms and account in (loan.lender, loan.borrower)
-            for loan in loans
+            debt.loan.maturity_ms <= last_maturity_ms and debt.is_lender_or_debtor(account)
+            for debt in map(self.debts.__getitem__, self.unpaid_ids)
         )
 
     def list_arrears(self, borrower: bytes) -> list[Debt]:
