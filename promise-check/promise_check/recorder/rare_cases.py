@@ -1,9 +1,10 @@
-"""Cases that a short random load can lack: a default, a withdrawal and both auction controls.
+"""Cases that a short load can lack: a default, a withdrawal, both controls and a complete close.
 
 Each step repeats until the ledger reports its outcome, so a slow cluster only delays them.
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -11,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from ..formats.accounts import Roles
 from ..formats.auctions import (
     BidContent,
+    CloseStatus,
     Loan,
     LoanId,
     LoanStatus,
@@ -70,6 +72,11 @@ def create_terms(notice_ms: int) -> Terms:
     )
 
 
+async def repeat_attempt(attempt: Callable[[], Awaitable[bool]]) -> None:
+    while not await attempt():
+        pass
+
+
 class RareCases:
     def __init__(self, operator: Client, borrower: Client) -> None:
         """`borrower` must be a new account that no other load uses."""
@@ -123,6 +130,16 @@ class RareCases:
                 case Loan(status=LoanStatus.DEFAULTED):
                     return True
 
+    async def try_complete_close(self) -> bool:
+        """The close also gets a late bid."""
+        auction = await self.create_auction(NOTICE_MS)
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            match await self.borrower.fetch_state(auction.id):
+                case SealedAuction(phase=phase, summary=summary) if phase != Phase.OPEN:
+                    is_late = await self.offer_principal(auction) == Result.BID_LATE
+                    return is_late and summary.close_status == CloseStatus.COMPLETE
+
     async def send_cases(self) -> None:
         """Must end before the first halt, which delays every default by minutes."""
         lender, commit = get_public_key(self.lender_key), self.operator.commit_operation
@@ -131,7 +148,5 @@ class RareCases:
             commit(Registration(lender)),
         )
         await commit(Transfer(lender, PRINCIPAL_CENTS))
-        while not await self.try_controls():
-            pass
-        while not await self.try_default():
-            pass
+        await repeat_attempt(self.try_controls)
+        await asyncio.gather(*map(repeat_attempt, (self.try_default, self.try_complete_close)))
