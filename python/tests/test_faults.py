@@ -1,9 +1,14 @@
 """Crashes, validator-set changes, archives and TLS, each on a cluster of its own."""
 
+import json
 import os
 import signal
 import ssl
+import time
+from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 import trustme
@@ -14,6 +19,7 @@ from dalton_ledger import (
     Committed,
     Endpoint,
     Roles,
+    Transaction,
     TransactionError,
     UnavailableError,
     Undetermined,
@@ -54,6 +60,32 @@ def test_client_fails_over_and_resubmits_after_an_outage(tmp_path: Path) -> None
         os.kill(cluster.pids[2], signal.SIGKILL)
         heights += [next(blocks).header.height for _ in range(last_height - 1)]
         assert heights == list(range(1, last_height + 1))
+
+
+def test_lagging_validator_does_not_refuse_a_committed_transaction(tmp_path: Path) -> None:
+    """The validator is paused from before the commit until after the expiry."""
+    with (
+        start_cluster(tmp_path) as cluster,
+        Client(cluster.genesis, cluster.endpoints[:3], key=cluster.reader, timeout_s=120) as client,
+    ):
+        netloc = urlsplit(cluster.endpoints[3].address).netloc
+        chain_id, transfer = client.verifier.chain_id, Transfer(cluster.bob.account, 1)
+        for _ in range(6):
+            client.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
+            with closing(HTTPConnection(netloc, timeout=120)) as connection:
+                expiry_ms = client.get_time_ms() + 400
+                transaction = Transaction.sign(cluster.alice, chain_id, transfer, expiry_ms)
+                os.kill(cluster.pids[3], signal.SIGSTOP)
+                try:
+                    (outcome,) = client.submit_transactions([transaction])
+                    time.sleep(max(0, expiry_ms / 1000 + 0.02 - time.time()))
+                    body = json.dumps({"transaction": transaction.encoding.hex()})
+                    connection.request("POST", "/v1/transactions", body)
+                finally:
+                    os.kill(cluster.pids[3], signal.SIGCONT)
+                response = connection.getresponse()
+                answer = json.load(response)
+            assert response.status in (200 if isinstance(outcome, Committed) else 422, 503), answer
 
 
 def set_stake(cluster: Cluster, validator: int, stake: int) -> None:

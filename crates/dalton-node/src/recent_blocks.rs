@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dalton_types::{BlockEntry, CommittedBlock, Digest, Height};
+use dalton_types::{BlockEntry, CommittedBlock, Digest, Height, Timestamp};
 use tokio::sync::watch;
 
 /// The newest blocks, which keep their transactions.
@@ -90,6 +90,14 @@ impl RecentBlocks {
 
     pub async fn wait_for_height(&self, height: Height) {
         let _ = self.0.subscribe().wait_for(|window| window.last_height >= height).await;
+    }
+
+    /// Waits until the newest published block has at least `time_ms`.
+    pub async fn wait_for_time(&self, time_ms: Timestamp) {
+        let is_reached = |window: &Window| {
+            window.blocks.back().is_some_and(|block| block.record.header.time_ms >= time_ms)
+        };
+        let _ = self.0.subscribe().wait_for(is_reached).await;
     }
 }
 

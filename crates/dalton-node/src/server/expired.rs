@@ -1,30 +1,40 @@
-//! Submissions whose expiry a committed block has reached. The ledger has forgotten their ids, so
-//! the stored blocks are searched, once for all of a connection's ids with nearby expiries.
+//! Submissions that are past their expiry. The ledger forgets their ids, so the stored blocks are
+//! searched, once for all of a connection's ids with nearby expiries.
+//!
+//! If only the clock has reached the expiry, a block that this validator lacks may hold the
+//! transaction. The search then waits for a block that reaches the expiry.
 
 use std::collections::HashSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use dalton_admission::Reservation;
 use dalton_client_protocol::{QueryError, RequestId};
 use dalton_storage::TransactionLookup;
 use dalton_types::{Refusal, TransactionId};
 use foldhash::HashMap;
+use tokio::time::{Instant, timeout_at};
 
 use super::Server;
 use super::blocks::DiskLane;
 use super::connection::{Connection, ProofSource};
+use crate::admission::SubmissionContext;
 
 /// The expiries of one search lie in one such interval, which bounds the blocks that it reads.
 const EXPIRY_INTERVAL_MS: u64 = 10_000;
 /// Bounds the blocks that one search loads because of equal fingerprints.
 const MAX_SEARCH_ID_COUNT: usize = 1 << 14;
+/// Over twice the longest block interval, and below the HTTP port's timeout for a verdict.
+pub const EXPIRY_BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct ExpiredSubmission {
-    pub request_id: RequestId,
-    pub transaction_id: TransactionId,
+    request_id: RequestId,
+    transaction_id: TransactionId,
     /// Sent only if no block holds the transaction.
-    pub refusal: Refusal,
-    pub _reservation: Reservation,
+    refusal: Refusal,
+    /// The end of the wait for a block that reaches the expiry. `None` if the ledger has reached it.
+    block_deadline: Option<Instant>,
+    _reservation: Reservation,
 }
 
 impl ExpiredSubmission {
@@ -37,8 +47,13 @@ impl Server {
     pub(super) fn queue_expired_submission(
         self: &Rc<Self>,
         connection: &Rc<Connection>,
-        submission: ExpiredSubmission,
+        SubmissionContext { request_id, transaction_id, .. }: SubmissionContext,
+        refusal: Refusal,
+        block_deadline: Option<Instant>,
     ) -> Result<(), Refusal> {
+        let _reservation = self.submissions.reserve_resubmission(connection)?;
+        let submission =
+            ExpiredSubmission { request_id, transaction_id, refusal, block_deadline, _reservation };
         let mut queue = connection.expired_submissions.borrow_mut();
         if queue.is_none()
             && !connection.spawn_query(self.clone().certify_expired(connection.clone()))
@@ -57,6 +72,7 @@ impl Server {
             queued.sort_unstable_by_key(ExpiredSubmission::get_expiry_ms);
             let submissions: Vec<_> = queued.iter().collect();
             for group in group_by_expiry(&submissions, EXPIRY_INTERVAL_MS) {
+                self.wait_for_expiry_blocks(group).await;
                 let mut undecided = self.answer_expired(&connection, group).await;
                 // A missing block leaves only those undecided whose own lifetime includes it.
                 if group[0].get_expiry_ms() != group[group.len() - 1].get_expiry_ms() {
@@ -67,6 +83,17 @@ impl Server {
                 for submission in undecided {
                     connection.send_refusal(submission.request_id, Refusal::Unavailable);
                 }
+            }
+        }
+    }
+
+    /// After a timeout, the search still finds a stored transaction, and leaves the others undecided.
+    async fn wait_for_expiry_blocks(&self, submissions: &[&ExpiredSubmission]) {
+        for submission in submissions {
+            if let Some(deadline) = submission.block_deadline {
+                let expiry_ms = submission.transaction_id.get_expiry_ms();
+                let _ =
+                    timeout_at(deadline, self.backend.recent_blocks.wait_for_time(expiry_ms)).await;
             }
         }
     }

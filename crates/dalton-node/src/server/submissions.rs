@@ -21,7 +21,7 @@ use tokio::task::{unconstrained, yield_now};
 use super::Server;
 use super::blocks::DiskLane;
 use super::connection::{Connection, ProofSource};
-use super::expired::ExpiredSubmission;
+use super::expired::EXPIRY_BLOCK_TIMEOUT;
 use crate::admission::{AdmissionResult, Submission, SubmissionContext};
 
 /// The block time between scans for waiters that have expired or whose connection has closed.
@@ -61,6 +61,13 @@ impl Default for Submissions {
 impl Submissions {
     fn get_waiter_count(&self) -> usize {
         self.waiter_counts.borrow().get_total_amount()
+    }
+
+    pub(super) fn reserve_resubmission(
+        &self,
+        connection: &Connection,
+    ) -> Result<Reservation, Refusal> {
+        self.resubmission_budget.reserve_amount(&connection.origin, 1).ok_or(Refusal::Overloaded)
     }
 
     fn add_waiter(&self, connection: &Rc<Connection>, id: TransactionId) {
@@ -296,6 +303,15 @@ impl Server {
                 {
                     Err(Refusal::Overloaded)
                 }
+                AdmissionResult::Refused(refusal @ Refusal::Expired { .. }) => {
+                    let deadline = tokio::time::Instant::now() + EXPIRY_BLOCK_TIMEOUT;
+                    self.queue_expired_submission(
+                        &connection,
+                        submission_context,
+                        refusal,
+                        Some(deadline),
+                    )
+                }
                 AdmissionResult::Refused(refusal) => {
                     // Anyone can produce these, with no account and at any rate.
                     if matches!(refusal, Refusal::UnknownSender | Refusal::Unauthorized { .. }) {
@@ -307,14 +323,7 @@ impl Server {
                     self.queue_resubmission(&connection, submission_context, height, index)
                 }
                 AdmissionResult::PastExpiry(refusal) => {
-                    let SubmissionContext { request_id, transaction_id, .. } = submission_context;
-                    let budget = &self.submissions.resubmission_budget;
-                    let reservation = budget.reserve_amount(&connection.origin, 1);
-                    reservation.ok_or(Refusal::Overloaded).and_then(|_reservation| {
-                        let submission =
-                            ExpiredSubmission { request_id, transaction_id, refusal, _reservation };
-                        self.queue_expired_submission(&connection, submission)
-                    })
+                    self.queue_expired_submission(&connection, submission_context, refusal, None)
                 }
             };
             if let Err(refusal) = result {
@@ -331,10 +340,7 @@ impl Server {
         index: u32,
     ) -> Result<(), Refusal> {
         let submissions = &self.submissions;
-        let reservation = submissions
-            .resubmission_budget
-            .reserve_amount(&connection.origin, 1)
-            .ok_or(Refusal::Overloaded)?;
+        let reservation = submissions.reserve_resubmission(connection)?;
         submissions.resubmissions.borrow_mut().entry(height).or_default().push((
             submission_context,
             index,

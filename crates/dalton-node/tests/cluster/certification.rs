@@ -9,7 +9,7 @@ use dalton_types::{
 
 use crate::harness::{
     Cluster, assert_same_position, await_with_timeout, commit_transaction, encode_submission,
-    get_unix_time_ms,
+    get_unix_time_ms, wait_until,
 };
 
 async fn certify_transfers(validator_count: usize) {
@@ -98,6 +98,23 @@ async fn after_the_expiry_only_an_absent_transaction_is_reported_as_expired() {
     assert_same_position(&connection.submit_transaction(&committed).await.unwrap(), &certificate);
     assert_eq!(client.get_transaction(absent.get_id()).await.unwrap(), TransactionState::Expired);
     assert!(matches!(connection.submit_transaction(&absent).await, Err(Refusal::Expired { .. })));
+}
+
+#[tokio::test]
+async fn a_refusal_as_expired_follows_a_block_that_reaches_the_expiry() {
+    let cluster = Cluster::start(1).await;
+    let (mut connection, mut expired_count) = (cluster.open_connection(0).await, 0);
+    wait_until(async || {
+        let expiry_ms = connection.get_status().await.cluster_time_ms;
+        match connection.submit_transaction(&cluster.chain.sign_transfer(1, expiry_ms)).await {
+            Err(Refusal::Expired { .. }) => expired_count += 1,
+            Err(Refusal::Unavailable) => return false,
+            result => panic!("unexpected result: {result:?}"),
+        }
+        assert!(connection.get_status().await.committed_time_ms >= expiry_ms);
+        expired_count == 10
+    })
+    .await;
 }
 
 #[tokio::test]
