@@ -10,16 +10,14 @@ from dalton_ledger import (
     Client,
     Committed,
     Expired,
-    FormatError,
     Transaction,
     UnavailableError,
 )
 from dalton_ledger.operations import AnnounceAuction, SubmitBid, Transfer
 
-from .cluster import BID, DAY_MS, Cluster, start_cluster, wait_until
+from .cluster import Cluster, start_cluster, wait_until
 from .proxy import Request, connect_through_proxies
 from .readers import connect_reader, prune_history, settle_auction, wait_for_archives
-from .test_faults import set_stake
 from .test_private_reads import connect_through_buffering_proxy
 
 expect_failure = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
@@ -167,26 +165,3 @@ def test_known_issue_lying_archive_causes_a_request_for_each_line(tmp_path: Path
             wait_until(read_statement)
     if page_count >= line_count:
         pytest.fail(f"{line_count} lines take {page_count} pages")
-
-
-@expect_failure(reason="an auction_proof has the fewest signatures that sufficed at the proposal")
-def test_known_issue_stake_change_blocks_the_approval_of_a_proposed_bid(tmp_path: Path) -> None:
-    with (
-        start_cluster(tmp_path) as cluster,
-        Client(cluster.genesis, cluster.endpoints, key=cluster.reader, timeout_s=120) as client,
-    ):
-        file = client.propose_bid(cluster.alice, cluster.create_auction(client, DAY_MS // 2), BID)
-        assert file.with_approval(cluster.alice, client.verifier).approvals
-        assert file.auction_proof is not None
-        signers = {signature.validator for signature in file.auction_proof.signatures}
-        # Two signers then have 2 of 7 stake, which does not exceed f = 2.
-        for stake, validator in enumerate(sorted(set(range(4)) - signers), start=2):
-            set_stake(cluster, validator, stake)
-        # The certificate gives the verifier the latest configuration.
-        client.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
-        try:
-            file.with_approval(cluster.alice, client.verifier)
-        except FormatError as error:
-            if "no auction_proof" not in str(error):
-                raise
-            pytest.fail(f"an honest proposal is refused: {error}")

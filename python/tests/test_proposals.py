@@ -17,11 +17,13 @@ from dalton_ledger import (
 from dalton_ledger.auctions import BidContent
 from dalton_ledger.bids import seal_proposed_bid
 from dalton_ledger.operations import RotateKey, SubmitBid
+from dalton_ledger.proposals import AuctionProof
 
-from .cluster import BID, DAY_MS, Cluster, create_terms, wait_until
+from .cluster import BID, DAY_MS, Cluster, create_terms, start_cluster, wait_until
 from .readers import register_account, wait_for_validators
 from .test_commands import run_process
 from .test_exchange import G1_GENERATOR
+from .test_faults import set_stake
 
 
 def test_approver_sees_the_amount_and_rate_of_a_bid(
@@ -123,6 +125,39 @@ def test_bid_that_is_sealed_to_another_key_is_not_approved(
     assert (
         client.execute_proposal(OperationFile.load(tmp_path / "approval")).result == "bid_in_time"
     )
+
+
+def test_proposed_bid_is_approved_after_a_change_of_stake(tmp_path: Path) -> None:
+    with (
+        start_cluster(tmp_path) as cluster,
+        Client(cluster.genesis, cluster.endpoints, key=cluster.reader, timeout_s=120) as client,
+    ):
+        auction_id = cluster.create_auction(client, DAY_MS // 2)
+
+        def propose_bid() -> tuple[OperationFile, AuctionProof]:
+            """A proof lacks the signature of a validator that answers late, so it is repeated."""
+            for _ in range(20):
+                file = client.propose_bid(cluster.alice, auction_id, BID)
+                if file.auction_proof is not None and len(file.auction_proof.signatures) == 4:
+                    return file, file.auction_proof
+            pytest.fail("no auction_proof has the signatures of all validators")
+
+        file, proof = propose_bid()
+        minimal_proof = replace(proof, signatures=proof.signatures[:2])
+        minimal_file = replace(file, auction_proof=minimal_proof)
+        minimal_file = minimal_file.with_approval(cluster.alice, client.verifier)
+        # The first two signers then have 2 of 7 stake, which does not exceed f = 2.
+        for stake, signature in enumerate(proof.signatures[2:], start=2):
+            set_stake(cluster, signature.validator, stake)
+        # The certificate gives the verifier the latest configuration.
+        client.send_transfer(cluster.alice, cluster.bob.account, amount_cents=1)
+        assert file.with_approval(cluster.alice, client.verifier).approvals
+
+        with pytest.raises(FormatError, match="no auction_proof"):
+            minimal_file.with_approval(cluster.alice, client.verifier)
+        renewed_file = replace(minimal_file, auction_proof=propose_bid()[1])
+        assert renewed_file.with_approval(cluster.alice, client.verifier).approvals
+        assert client.execute_proposal(renewed_file).result == "bid_in_time"
 
 
 def test_ledger_opens_a_proposed_bid_to_the_disclosed_content(

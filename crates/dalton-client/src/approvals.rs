@@ -114,7 +114,8 @@ pub enum ApprovalError {
     UndisclosedBid,
     #[error(
         "the file has no auction_proof of the bid's auction that more than f stake of the current \
-         validators has signed, so the sealing key is unknown; propose the bid again"
+         validators has signed, so the sealing key is unknown; propose the bid again, or keep the \
+         approvals and copy the auction_proof of a new proposal for this auction into the file"
     )]
     UnprovenAuction,
     #[error("the file's auction_proof is invalid: {0}")]

@@ -10,12 +10,17 @@ use dalton_types::{
 use tokio::time::Instant;
 
 use crate::approvals::{AuctionProof, BidDisclosure, StatementSignature};
-use crate::protocol::{AuctionCursor, PAGE_LENGTH, Query, StateAnswer, StateQuery, Statement};
+use crate::protocol::{
+    AuctionCursor, PAGE_LENGTH, Query, Reply, StateAnswer, StateQuery, Statement,
+};
 use crate::{Client, LookupError, StateAtHeight};
 
 /// How long before the cutoff an honest validator must accept a bid for it to count whoever leads,
 /// with round trips of up to 325 ms between validators.
 pub const SAFE_LEAD: Duration = Duration::from_millis(250);
+
+/// How long an [`AuctionProof`] that is sufficient waits for the other validators' signatures.
+const SPARE_SIGNATURE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A bid before it is sealed. It replaces the bidder's bid with this `bid_id` and a lower `version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +104,7 @@ impl Client {
     }
 
     /// As [`Self::find_sealed_auction`], with the signatures that let another party verify it offline.
+    /// It has those of all responsive validators, so that it outlasts changes of stakes and keys.
     pub async fn prove_sealed_auction(
         &self,
         auction_id: AuctionId,
@@ -122,7 +128,28 @@ impl Client {
             // It fails if the signers have changed since they answered.
             proof.verify(&validators.configurations).ok().map(|()| Ok(Some(proof)))
         };
-        self.confirm_absence(|| self.retry_state_lookup(look_up_proof)).await
+        let mut proof = self.confirm_absence(|| self.retry_state_lookup(look_up_proof)).await?;
+        if let Some(proof) = &mut proof {
+            self.add_spare_signatures(proof).await;
+        }
+        Ok(proof)
+    }
+
+    /// A signature that is invalid, or of another statement, counts for nothing in [`AuctionProof::verify`].
+    async fn add_spare_signatures(&self, proof: &mut AuctionProof) {
+        let validators = self.get_validators();
+        let mut recipients = validators.rank_validators();
+        recipients.retain(|&index| proof.signatures.iter().all(|it| it.validator != index));
+        let query = StateQuery::SealedAuction(proof.auction.summary.id);
+        let query = Query::State { query, height: proof.height };
+        let timeout = SPARE_SIGNATURE_TIMEOUT.min(self.0.lookup_timeout / 4);
+        for (validator, reply) in validators.broadcast_query(query, recipients, timeout).await {
+            if let Reply::Signed(signed) = reply {
+                proof
+                    .signatures
+                    .push(StatementSignature { validator, signature: signed.signature });
+            }
+        }
     }
 
     /// Repeats a lookup that finds nothing, after a block later than this call.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_types::{ValidatorIndex, ValidatorMask};
+use futures_util::future::join_all;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -271,6 +272,20 @@ impl Validators {
             }
             _ => None,
         }
+    }
+
+    /// Sends `query` to all of `recipients` at once, and returns the replies within `reply_timeout`.
+    pub async fn broadcast_query(
+        &self,
+        query: Query,
+        recipients: Vec<ValidatorIndex>,
+        reply_timeout: Duration,
+    ) -> Vec<(ValidatorIndex, Reply)> {
+        let replies = recipients.into_iter().map(|index| async move {
+            let reply = timeout(reply_timeout, fetch_reply(self.get_link(index), query)).await;
+            Some((index, reply.ok()??))
+        });
+        join_all(replies).await.into_iter().flatten().collect()
     }
 
     /// Returns whether to keep waiting for `sources`, whose large reply is overdue. While it is
