@@ -30,6 +30,7 @@ pub fn parse_reference(text: &str) -> Result<String> {
 
 /// Refuses every form in which a spreadsheet saves a number or a date, except plain digits. So a
 /// reference that it has rewritten is refused, or equals the original but for leading zeros.
+/// It also refuses a cell that a spreadsheet evaluates, and the error value that can result.
 pub fn parse_table_reference(text: &str) -> Result<String> {
     let reference = parse_reference(text)?;
     let lower_case = reference.to_ascii_lowercase();
@@ -40,7 +41,22 @@ pub fn parse_table_reference(text: &str) -> Result<String> {
          the settlement bank's record into a column of text. If that record has this very text, \
          issue the row with `dalton money issue`"
     );
+    ensure!(
+        !is_formula_or_error(&lower_case),
+        "reference {reference:?} looks like a spreadsheet's formula, text marker or error value, so \
+         saving the table can change it and the amount could be issued twice; write the plain \
+         reference from the settlement bank's record. If that record has this very text, issue the \
+         row with `dalton money issue`"
+    );
     Ok(reference)
+}
+
+/// Error values differ by language, as in `#N/A` and `#NV`, but none has a digit after the `#`.
+fn is_formula_or_error(text: &str) -> bool {
+    let is_error_name = |name: &str| !name.starts_with(|first: char| first.is_ascii_digit());
+    text.starts_with(['=', '+', '-', '@', '\''])
+        || text.strip_prefix('#').is_some_and(is_error_name)
+        || text.strip_prefix("err:").is_some_and(is_digits)
 }
 
 fn is_digits(text: &str) -> bool {
@@ -92,6 +108,16 @@ mod tests {
         let references = "4.81516E+13|4,81516e13|12E3|48151600000000|1234567890123450|20 270 109 001|\
                           20,270,109,001|20'270'109|20270109001.00|$20,270.00|-123|(123)|17%|\
                           2027-01-09|1/9/2027|09.01.2027|17-Jan|Sept 17|1-17|10:30:00 AM";
+        for reference in references.split('|') {
+            assert!(parse_reference(reference).is_ok(), "{reference}");
+            assert!(parse_table_reference(reference).is_err(), "{reference}");
+        }
+    }
+
+    #[test]
+    fn a_table_refuses_formulas_and_their_error_values() {
+        let references = "=\"20270109001\"|=\"FW-17\"|=A1|+FW1|-FW1|@FW1|'FW-1|\
+                          #N/A|#NV|#REF!|#NAME?|#DIV/0!|###|Err:502";
         for reference in references.split('|') {
             assert!(parse_reference(reference).is_ok(), "{reference}");
             assert!(parse_table_reference(reference).is_err(), "{reference}");

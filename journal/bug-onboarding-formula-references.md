@@ -1,0 +1,14 @@
+# `account onboard` paid twice after a spreadsheet evaluated a reference
+
+**Found by** an independent model tester, on real processes. A table had the reference `="FW-17"`, which exports use to keep a cell as text. A spreadsheet saves that as `FW-17`, and the second run issued the amount again, with status 0.
+So did a lookup formula that later gave `#N/A`. The tester wrote the saved tables, and ran no spreadsheet.
+
+**Cause.** The [check of a table's references](bug-onboarding-references.md#a-rewritten-reference) covered only numbers and dates.
+
+**Fix.** It also refuses a leading `=`, `+`, `-`, `@` or `'`, a `#` that no digit follows, and `Err:` with a number. Unwrapping `="..."` was rejected, because an earlier release may have issued the row under the literal text.
+
+**What stays.** A reference that a person or a formula changes into another plain text is a new payment.
+
+**Test.** `a_table_refuses_formulas_and_their_error_values`.
+
+**Cost.** A real reference of such a form needs `money issue`.
