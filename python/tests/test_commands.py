@@ -12,7 +12,7 @@ from typing import IO
 
 import pytest
 
-from dalton_ledger import Client, Committed, save_key
+from dalton_ledger import Client, Committed, Scopes, save_key
 from dalton_ledger.operations import Transfer
 
 from .cluster import DALTON, DAY_MS, Cluster, fetch_json, start_cluster, wait_until
@@ -54,6 +54,22 @@ def test_statement_that_cannot_be_written_fails(cluster: Cluster, output_format:
     period = "--from=2000-01-01T00:00Z", "--until=2001-01-01T00:00Z"
     arguments = "account", "statement", "alice.key", *period, "--format", output_format
     assert write_to_full_device(cluster, *arguments) == 1
+
+
+def test_key_without_read_scope_gets_the_certificate_of_its_transfer(
+    cluster: Cluster, client: Client, tmp_path: Path
+) -> None:
+    key = add_key(cluster, client, cluster.alice, Scopes(daily_transfer_limit_cents=1))
+    transfer = client.send_transfer(key, cluster.bob.account, amount_cents=1)
+    save_key(tmp_path / "payer.key", key.with_account(key.public_key))
+    options = "--key=payer.key", f"--account={key.account.hex()}", "--timeout=120s", "--json"
+    arguments = "transaction", "get", transfer.id.hex(), "--certificate=saved.json", *options
+    process = run_process(cluster, tmp_path, *arguments)
+    assert process.returncode == 0, process
+    report = json.loads(process.stdout)
+    assert (report["height"], report["result"]) == (transfer.height, "applied")
+    assert report["transaction"] is None
+    assert run_process(cluster, tmp_path, "verify", "saved.json").returncode == 0
 
 
 def end_quorum(cluster: Cluster) -> None:

@@ -18,7 +18,7 @@ use crate::link::lock_mutex;
 use crate::lookup::{Attempt, UNEXPECTED_REPLY};
 use crate::protocol::{Block, CommittedTransaction, Denial, Query, Reply};
 use crate::validators::Validators;
-use crate::{BlockStream, LookupError, Outcome, TransactionState};
+use crate::{BlockStream, Client, LookupError, Outcome, TransactionState};
 
 const MAX_POSITION_COUNT: usize = 1 << 18;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
@@ -62,6 +62,17 @@ struct ScanProgress<'a> {
 impl Drop for ScanProgress<'_> {
     fn drop(&mut self) {
         self.undecided.iter().for_each(|&id| self.scans.save_position(id, self.time_ms));
+    }
+}
+
+impl Client {
+    /// Reads the public entries of each block that could hold `id`, for a reader that may not see the
+    /// transaction. Returns `None` once it has expired without a position.
+    pub async fn find_public_certificate(
+        &self,
+        id: TransactionId,
+    ) -> Result<Option<TransactionCertificate>, LookupError> {
+        self.retry_lookup(|| self.get_validators().scan_for_certificate(id)).await
     }
 }
 
@@ -120,13 +131,9 @@ impl Validators {
         self: &Arc<Self>,
         id: TransactionId,
     ) -> Attempt<TransactionState> {
-        let mut found = None;
-        let report_outcome = |_, outcome| found = Some(outcome);
-        if let Err(error) = self.scan_blocks(&mut BTreeSet::from([id]), report_outcome).await? {
-            return Some(Err(error));
-        }
-        let Outcome::Committed(certificate) = found? else {
-            return Some(Ok(TransactionState::Expired));
+        let certificate = match self.scan_for_certificate(id).await? {
+            Ok(Some(certificate)) => certificate,
+            result => return Some(result.map(|_| TransactionState::Expired)),
         };
         let (height, index) = (certificate.block.header.height, certificate.inclusion.index);
         Some(self.look_up_content(height, Some(index)).await?.and_then(|content| {
@@ -136,6 +143,21 @@ impl Validators {
                 CommittedTransaction { certificate, transaction }.into(),
             ))
         }))
+    }
+
+    /// The answer is `None` if `id` has expired without a position.
+    pub async fn scan_for_certificate(
+        self: &Arc<Self>,
+        id: TransactionId,
+    ) -> Attempt<Option<TransactionCertificate>> {
+        let mut certificate = None;
+        let report_outcome = |_, outcome| {
+            if let Outcome::Committed(found) = outcome {
+                certificate = Some(found);
+            }
+        };
+        let result = self.scan_blocks(&mut BTreeSet::from([id]), report_outcome).await?;
+        Some(result.map(|()| certificate))
     }
 
     /// Reads each block that could hold one of `undecided` once, and removes the ids that it decides.

@@ -1,9 +1,9 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use dalton_client::TransactionState;
 use dalton_client::files::CertificateFile;
-use dalton_client::protocol::CommittedTransaction;
+use dalton_client::protocol::Denial;
+use dalton_client::{LookupError, TransactionState};
 use dalton_types::TransactionId;
 
 use crate::connection::{HistoryArguments, ReaderArguments};
@@ -40,21 +40,33 @@ impl Command {
         };
         let client = sources.create_client()?;
         reader.authenticate_client(&client, None)?;
-        let CommittedTransaction { certificate, transaction } =
-            match client.get_transaction(id).await? {
-                TransactionState::Committed(committed) => *committed,
-                TransactionState::Expired => {
-                    let cause = "no block holds this id, and none ever will";
-                    return Ok(add_id_warning(report_uncommitted(id, "expired", cause)));
-                }
-                TransactionState::Pending => {
-                    let cause = "no block holds this id, and it has not expired";
-                    return Ok(add_id_warning(report_open_outcome(id, "pending", cause)));
-                }
-            };
-        let report = describe_certificate(client.get_context(), &certificate, Some(&transaction));
+        let file = match client.get_transaction(id).await {
+            Ok(TransactionState::Committed(found)) => Some(CertificateFile {
+                certificate: found.certificate,
+                transaction: Some(found.transaction),
+            }),
+            Ok(TransactionState::Expired) => None,
+            Ok(TransactionState::Pending) => {
+                let cause = "no block holds this id, and it has not expired";
+                return Ok(add_id_warning(report_open_outcome(id, "pending", cause)));
+            }
+            Err(LookupError::Denied(denial @ (Denial::UnknownKey | Denial::Forbidden))) => {
+                output.print_notice(&format!("Only the public result is shown: {denial}."));
+                let certificate = client.find_public_certificate(id).await?;
+                certificate.map(|certificate| CertificateFile { certificate, transaction: None })
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let Some(file) = file else {
+            let cause = "no block holds this id, and none ever will";
+            return Ok(add_id_warning(report_uncommitted(id, "expired", cause)));
+        };
+        let report = describe_certificate(
+            client.get_context(),
+            &file.certificate,
+            file.transaction.as_ref(),
+        );
         let Some(path) = path else { return Ok(report) };
-        let file = CertificateFile { certificate, transaction: Some(transaction) };
         Ok(save_certificate(report, &file, &path))
     }
 }

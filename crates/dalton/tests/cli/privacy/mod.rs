@@ -49,6 +49,11 @@ fn check_commands(fixture: &Fixture) {
         for reader in ["alice", "bob", "operator", "rival", "auditor", "unregistered"] {
             let command = format!("{} --key {reader}.key", command.replace("READER", reader));
             match readers.contains(reader) {
+                // The position and the result are public.
+                is_reader if command.starts_with("transaction get") => {
+                    let report = workspace.run_json(0, &command);
+                    assert_eq!(report["transaction"].is_object(), is_reader, "{command}");
+                }
                 true => drop(workspace.run_json(0, &command)),
                 false => workspace.assert_error(1, &command, "access is denied"),
             }
