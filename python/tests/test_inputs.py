@@ -7,12 +7,14 @@ from typing import Any
 import pytest
 
 from dalton_ledger import (
+    AccountKey,
     Bid,
     Client,
     Endpoint,
     FormatError,
     PrivateKey,
     Roles,
+    Scopes,
     Transaction,
     format_amount,
     load_endpoints,
@@ -22,7 +24,7 @@ from dalton_ledger import (
     save_key,
 )
 from dalton_ledger.bids import check_bids
-from dalton_ledger.operations import CreditLimit, RegisterAccount, SetCreditLimits, Transfer
+from dalton_ledger.operations import AddKey, CreditLimit, RegisterAccount, SetCreditLimits, Transfer
 
 from .chain import AUDIT_GENESIS
 from .cluster import create_terms
@@ -138,6 +140,14 @@ def test_a_key_that_is_not_a_curve_point_is_neither_registered_nor_listed() -> N
         with pytest.raises(FormatError, match="not an Ed25519 curve point"):
             Transaction.sign(key, bytes(32), operation, 1)
     Transaction.sign(key, bytes(32), SetCreditLimits(1, (CreditLimit(off_curve_key, 0),)), 1)
+
+
+@pytest.mark.parametrize("counterparties", [iter([bytes(32)]), b"", ""])
+def test_counterparties_that_would_encode_as_empty_are_refused(counterparties: Any) -> None:
+    key = PrivateKey.generate()
+    scopes = Scopes(daily_transfer_limit_cents=1, counterparties=counterparties)
+    with pytest.raises(FormatError, match="counterparties: expected a tuple"):
+        Transaction.sign(key, bytes(32), AddKey(AccountKey(key.public_key, scopes)), 1)
 
 
 def test_the_noncompetitive_limit_covers_a_bidders_total_if_the_terms_have_a_total() -> None:

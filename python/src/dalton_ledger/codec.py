@@ -7,7 +7,7 @@ import dataclasses
 import json
 import reprlib
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import cache
 from typing import (
     Annotated,
@@ -74,10 +74,13 @@ def create_option_codec(inner: Codec) -> Codec:
 
 
 def create_sequence_codec(element: Codec) -> Codec:
-    return Codec(
-        lambda values: list(map(element.to_json, values)),
-        lambda values: tuple(map(element.from_json, values)),
-    )
+    def format_elements(values: object) -> object:
+        """A value is encoded more than once, and an iterator would be empty the second time."""
+        if not isinstance(values, Collection) or isinstance(values, str | bytes):
+            raise create_error("a tuple or another collection", values)
+        return list(map(element.to_json, values))
+
+    return Codec(format_elements, lambda values: tuple(map(element.from_json, values)))
 
 
 def create_structure_codec(structure: Any) -> Codec:
