@@ -12,3 +12,13 @@ So did a lookup formula that later gave `#N/A`. The tester wrote the saved table
 **Test.** `a_table_refuses_formulas_and_their_error_values`.
 
 **Cost.** A real reference of such a form needs `money issue`.
+
+## Leading zeros before the switch
+
+The same tester ran the new command against validators of 0.5.0. `00123` and then `123` were both issued, because only rules version 5 ignores leading zeros, and clients are upgraded first.
+
+Until the switch, the table now refuses every reference that is a number. Refusing only those with zeros would miss a table that an earlier release has issued.
+
+**Test.** `rules_version_4_permits_no_number_as_a_reference` covers the check. Only the tester's script, with the binary of 0.5.0, covers its condition on the rules version.
+
+**Cost.** Such a table waits for the switch, or its rows need `money issue`.

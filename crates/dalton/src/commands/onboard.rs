@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use dalton_client::{Client, Outcome, SubmitOptions, SubmitResult, load_signer};
 use dalton_types::{
-    AccountSigner, DEFAULT_EXPIRY_MS, Nonce, Operation, PublicKey, Roles, Signer, Transaction,
-    TransactionBody, TransactionId, TransactionResult, normalize_payment_reference,
+    AccountSigner, DEFAULT_EXPIRY_MS, Nonce, Operation, PublicKey, Roles, RulesVersion, Signer,
+    Transaction, TransactionBody, TransactionId, TransactionResult, normalize_payment_reference,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -20,7 +20,7 @@ use crate::format::format_amount;
 use crate::input::amount::parse_amount;
 use crate::input::columns::{Column, ColumnKind, Substitutes};
 use crate::input::records::{Records, ensure_no_errors};
-use crate::input::reference::parse_table_reference;
+use crate::input::reference::{is_digits, parse_table_reference};
 use crate::input::text::read_table_text;
 use crate::input::{parse_public_key, parse_roles};
 use crate::output::{ExitStatus, Output, Report};
@@ -106,6 +106,19 @@ fn parse_members(text: &str, output: Output) -> Result<Vec<(u64, Member)>> {
         output.print_notice(&warning);
     }
     Ok(members)
+}
+
+/// Before rules version 5 the ledger compares a number with its leading zeros, which a spreadsheet
+/// drops. A number without any may have lost them since an earlier run.
+fn check_version_4_references(members: &[(u64, Member)]) -> Result<()> {
+    ensure_no_errors(members.iter().filter_map(|(line, member)| match &member.issue {
+        Some(Operation::IssueMoney { reference, .. }) if is_digits(reference) => Some(format!(
+            "line {line}: reference {reference:?} is a number, and until the chain switches to rules \
+             version 5, a spreadsheet that drops leading zeros could issue the amount twice; wait \
+             for the switch, or issue the row with `dalton money issue`"
+        )),
+        _ => None,
+    }))
 }
 
 fn check_distinct<T: Eq + Hash>(
@@ -234,6 +247,12 @@ impl Arguments {
         };
         let time_ms = onboarding.client.get_cluster_time().await;
         time_ms.context("nothing was submitted, because the cluster is unavailable")?;
+        if let Err(error) = check_version_4_references(&members) {
+            let block = onboarding.client.get_block(None, false).await;
+            let block =
+                block.context("nothing was submitted, because the cluster is unavailable")?;
+            ensure!(block.time_votes.rules_version >= RulesVersion::V5, error);
+        }
         let mut interrupts = Interrupts::register()?;
         let result = interrupts.run_until_signal(onboarding.submit_members(members)).await;
         let Onboarding { mut summary, progress, .. } = onboarding;
@@ -315,6 +334,15 @@ impl Onboarding {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rules_version_4_permits_no_number_as_a_reference() {
+        let address = dalton_types::PrivateKey::generate().get_public_key().to_address();
+        for (reference, is_permitted) in [("00123", false), ("123", false), ("FW-00123", true)] {
+            let member = Member::parse([&address, "", "", "1.00", reference]).unwrap();
+            assert_eq!(check_version_4_references(&[(2, member)]).is_ok(), is_permitted);
+        }
+    }
 
     #[test]
     fn a_used_reference_has_not_paid_an_account_that_this_run_registered() {

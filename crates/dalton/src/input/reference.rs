@@ -59,7 +59,7 @@ fn is_formula_or_error(text: &str) -> bool {
         || text.strip_prefix("err:").is_some_and(is_digits)
 }
 
-fn is_digits(text: &str) -> bool {
+pub fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
