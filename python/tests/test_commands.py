@@ -72,6 +72,13 @@ def test_key_without_read_scope_gets_the_certificate_of_its_transfer(
     assert run_process(cluster, tmp_path, "verify", "saved.json").returncode == 0
 
 
+def test_error_of_a_stream_is_one_json_line(cluster: Cluster) -> None:
+    arguments = "account", "watch", cluster.alice.account.hex(), "--key=bob.key", "--json"
+    process = run_process(cluster, cluster.directory, *arguments, "--timeout=120s")
+    (line,) = process.stdout.splitlines()
+    assert (process.returncode, json.loads(line)["error"]["kind"]) == (1, "failure")
+
+
 def end_quorum(cluster: Cluster) -> None:
     for pid in cluster.pids[2:]:
         os.kill(pid, signal.SIGKILL)

@@ -144,7 +144,8 @@ impl Output {
         let message = format!("{error:#}");
         if self.is_json {
             let json = json!({ "error": { "kind": status, "message": message } });
-            let _ = write_line(io::stdout(), &format!("{json:#}"));
+            // One line, because the reader of `account watch` parses each line.
+            let _ = write_line(io::stdout(), &json.to_string());
         } else {
             self.print_notice(&format!("error: {message}"));
         }

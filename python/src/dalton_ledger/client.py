@@ -506,7 +506,10 @@ class Client:
         return int(self._run_lookup("balance_at", account=format_key(account), time_ms=time_ms))
 
     def get_statement(self, account: bytes, from_ms: int, until_ms: int | None = None) -> Statement:
-        """The period excludes `until_ms`, and ends at the present if that is earlier."""
+        """The period excludes `until_ms`, and ends at the present if that is earlier.
+
+        An unregistered account has an empty statement. `get_account` tells whether it exists.
+        """
         check_value(from_ms, U64)
         if until_ms is not None and check_value(until_ms, U64) <= from_ms:
             raise FormatError(f"from_ms {from_ms} is not before until_ms {until_ms}")

@@ -57,12 +57,12 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey> {
     }
 }
 
-/// As [`parse_usable_key`], for a key that the ledger does not know yet and so cannot check.
+/// As [`parse_usable_key`], for a key that the ledger does not check against its accounts.
 pub fn parse_new_key(text: &str) -> Result<PublicKey> {
     let public_key = parse_usable_key(text)?;
     ensure!(
         text.parse::<PublicKey>().is_err(),
-        "hexadecimal has no checksum, so a new key must be a key file or the dalton1... address \
+        "hexadecimal has no checksum, so this key must be a key file or the dalton1... address \
          that `dalton key show` prints for its owner"
     );
     Ok(public_key)

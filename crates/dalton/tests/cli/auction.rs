@@ -120,6 +120,10 @@ fn bad_bids_are_named_and_a_partial_submission_is_reported() {
     workspace.assert_error(2, &format!("{create} --no-reserve-rate"), "cannot be used with");
     let credit = "auction credit --key operator.key --bidder-list 1 --limit";
     workspace.assert_error(2, &format!("{credit} {}:5", "02".repeat(32)), "curve point");
+    let hexadecimal = workspace.generate_key("bidder.key");
+    workspace.assert_error(2, &format!("{credit} {hexadecimal}:0"), "has no checksum");
+    workspace.write_file("limits.csv", format!("public_key,limit\n{hexadecimal},0\n"));
+    workspace.assert_error(1, &format!("{credit}s-file limits.csv"), "dalton1... address");
     let whole_offering = format!("{create} --noncompetitive-limit 10 --noncompetitive-total 60");
     workspace.assert_error(2, &whole_offering, "noncompetitive_total_cents is 6000");
     workspace.assert_error(2, &create.replace("60.00", "65.00"), "multiple of lot_cents");
@@ -244,6 +248,9 @@ fn cancelled_auction_stays_sealed_across_a_restart_while_its_cutoff_opens_anothe
     assert_eq!(result["auction"]["phase"]["result"]["total_awarded_cents"], 4000);
     assert_eq!(cancel_auction(3, &other_id, "operator.key"), "cutoff_too_near");
     assert_eq!(cancel_auction(3, &id, "operator.key"), "auction_already_cancelled");
+    for option in ["--prepare", "--propose"] {
+        workspace.assert_error(1, &format!("{} {option} bid.json", create_bid(&id)), "VOIDED");
+    }
     assert_eq!(get_balance(&workspace, "alice.key"), 6000);
     let result = workspace.run_json(0, &format!("auction show {id} --certificate result.json"));
     assert_eq!(result["auction"]["phase"]["reason"], "cancelled");

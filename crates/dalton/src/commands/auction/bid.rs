@@ -5,13 +5,16 @@ use anyhow::{Context, Result, ensure};
 use dalton_auction::{FinalBid, clear_bids};
 use dalton_client::{Bid, Client, seal_bids, seal_proposed_bids};
 use dalton_types::{
-    AuctionId, AuctionTerms, BidContent, BidderLimits, EventStatus, OpenBid, SealedAuction, Signer,
+    AuctionId, AuctionPhase, AuctionTerms, BidContent, BidderLimits, EventStatus, OpenBid,
+    SealedAuction, Signer,
 };
 
 use super::amendments::{check_amendments, depends_on_placed_bids, list_remaining_ids};
 use super::prepared::save_operations;
 use crate::connection::wait_for_block_time;
-use crate::format::{format_amount, format_bid_content, format_deadline, format_name, format_rate};
+use crate::format::{
+    format_amount, format_bid_content, format_deadline, format_name, format_phase, format_rate,
+};
 use crate::input::amount::parse_amount;
 use crate::input::bid_sheet::{BidSheet, parse_bid_sheet};
 use crate::input::rate::parse_rate;
@@ -111,7 +114,13 @@ impl BidArguments {
         let operations;
         (operations, session.bid_disclosure) = session.use_key(seal).await??;
         let now_ms = session.get_cluster_time().await?;
-        output.print_notice(&format_deadline(now_ms, auction.summary.cutoff_ms, safe_lead));
+        if let AuctionPhase::Voided { .. } = auction.phase {
+            let cause = format!("the auction is {}", format_phase(auction.phase));
+            ensure!(self.prepare.is_none() && !is_proposing, "nothing was prepared: {cause}");
+            output.print_notice(&format!("No bid can count: {cause}"));
+        } else {
+            output.print_notice(&format_deadline(now_ms, auction.summary.cutoff_ms, safe_lead));
+        }
         if let Some(path) = &self.prepare {
             return save_operations(&mut session, path, auction.summary.cutoff_ms, operations)
                 .await;

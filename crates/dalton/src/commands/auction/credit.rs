@@ -2,13 +2,13 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use dalton_types::{CreditLimit, MAX_CREDIT_LIMITS_PER_TRANSACTION, Operation};
+use dalton_types::{CreditLimit, MAX_CREDIT_LIMITS_PER_TRANSACTION, Operation, PublicKey};
 
 use crate::input::amount::parse_amount;
 use crate::input::columns::{Column, ColumnKind};
+use crate::input::parse_new_key;
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
-use crate::input::{parse_key_text, parse_usable_key};
 use crate::output::{Output, Report};
 use crate::submission::SubmissionArguments;
 
@@ -41,7 +41,7 @@ impl Arguments {
         if let Some(path) = limits_file {
             let parse_row = |[bidder, limit]: [&str; 2]| {
                 Ok(CreditLimit {
-                    bidder: parse_key_text(bidder)?,
+                    bidder: PublicKey::from_address(bidder).context("public_key")?,
                     limit_cents: parse_amount(limit)?,
                 })
             };
@@ -71,5 +71,5 @@ impl Arguments {
 
 fn parse_limit(text: &str) -> Result<CreditLimit> {
     let (bidder, limit) = text.rsplit_once(':').context("expected ACCOUNT:AMOUNT")?;
-    Ok(CreditLimit { bidder: parse_usable_key(bidder)?, limit_cents: parse_amount(limit)? })
+    Ok(CreditLimit { bidder: parse_new_key(bidder)?, limit_cents: parse_amount(limit)? })
 }
