@@ -61,6 +61,7 @@ def test_key_without_read_scope_gets_the_certificate_of_its_transfer(
 ) -> None:
     key = add_key(cluster, client, cluster.alice, Scopes(daily_transfer_limit_cents=1))
     transfer = client.send_transfer(key, cluster.bob.account, amount_cents=1)
+    wait_for_validators(cluster, transfer.height)
     save_key(tmp_path / "payer.key", key.with_account(key.public_key))
     options = "--key=payer.key", f"--account={key.account.hex()}", "--timeout=120s", "--json"
     arguments = "transaction", "get", transfer.id.hex(), "--certificate=saved.json", *options
