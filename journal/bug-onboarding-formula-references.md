@@ -13,6 +13,12 @@ So did a lookup formula that later gave `#N/A`. The tester wrote the saved table
 
 **Cost.** A real reference of such a form needs `money issue`.
 
+## Months in other languages
+
+The tester also suspected that a German spreadsheet saves `MAI2027` as `Mai 27`, which the table accepted as a new reference. Nobody ran one.
+The table now refuses the shapes of the default date formats with any word of three to six letters, because a list of languages would stay incomplete. So `INV-17` needs `money issue`.
+`a_table_refuses_what_a_spreadsheet_makes_of_a_number_or_a_date` has the cases.
+
 ## Leading zeros before the switch
 
 The same tester ran the new command against validators of 0.5.0. `00123` and then `123` were both issued, because only rules version 5 ignores leading zeros, and clients are upgraded first.

@@ -97,6 +97,22 @@ fn is_date_or_time(text: &str) -> bool {
     let is_month_or_day =
         |part: &&str| is_month(part) || part.parse().is_ok_and(|day: u8| day <= 31);
     parts.len() >= 2 && parts.iter().all(is_date_part) && parts.iter().any(is_month_or_day)
+        || has_short_date_shape(&parts)
+}
+
+/// Recognizes a spreadsheet's default formats with an abbreviated month in any language, such as
+/// `Mai 27`, `1-mag` and `01. Okt 27`.
+fn has_short_date_shape(parts: &[&str]) -> bool {
+    let is_word = |part: &str| {
+        (3..=6).contains(&part.len()) && part.bytes().all(|byte| byte.is_ascii_alphabetic())
+    };
+    let is_day = |part: &str| part.len() <= 2 && is_digits(part);
+    let is_year = |part: &str| part.len() == 2 && is_digits(part);
+    match *parts {
+        [first, last] => is_word(first) && is_year(last) || is_day(first) && is_word(last),
+        [day, month, year] => is_day(day) && is_word(month) && is_year(year),
+        _ => false,
+    }
 }
 
 #[cfg(test)]
@@ -107,7 +123,8 @@ mod tests {
     fn a_table_refuses_what_a_spreadsheet_makes_of_a_number_or_a_date() {
         let references = "4.81516E+13|4,81516e13|12E3|48151600000000|1234567890123450|20 270 109 001|\
                           20,270,109,001|20'270'109|20270109001.00|$20,270.00|-123|(123)|17%|\
-                          2027-01-09|1/9/2027|09.01.2027|17-Jan|Sept 17|1-17|10:30:00 AM";
+                          2027-01-09|1/9/2027|09.01.2027|17-Jan|Sept 17|1-17|10:30:00 AM|\
+                          Mai 27|janv.-27|1-mag|01. Okt 27";
         for reference in references.split('|') {
             assert!(parse_reference(reference).is_ok(), "{reference}");
             assert!(parse_table_reference(reference).is_err(), "{reference}");
@@ -127,7 +144,8 @@ mod tests {
     #[test]
     fn a_table_accepts_what_a_spreadsheet_keeps() {
         let references = "FW 20270109-17|20270109-17|48151623420017|1234567890123456|00123|100000|0|\
-                          R1|FW-1|1234-5678|20270109B1QGC01C000017|12e34567|MAY|#123|2027/01/09/A";
+                          R1|FW-1|1234-5678|20270109B1QGC01C000017|12e34567|MAY|#123|2027/01/09/A|\
+                          FW-17|INV-0017";
         for reference in references.split('|') {
             assert_eq!(parse_table_reference(reference).unwrap(), reference);
         }
