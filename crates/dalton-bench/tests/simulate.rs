@@ -50,7 +50,8 @@ fn chaos_with_slow_execution_violates_only_timing_guarantees() {
 #[should_panic(expected = "fails unconfirmed_honest_count")]
 fn known_issue_bids_that_exceed_the_links_make_a_close_partial_in_some_seeds() {
     let allowed_checks = ["unconfirmed_honest_count", "timely_inclusion"];
-    assert_no_seed_fails("tests/scenarios/bids-exceed-links.toml", &allowed_checks);
+    let maxima = [("unconfirmed_honest_count", 3.0), ("missed_bid_count", 1050.0)];
+    assert_no_seed_fails("tests/scenarios/bids-exceed-links.toml", &allowed_checks, &maxima);
 }
 
 #[test]
@@ -62,7 +63,8 @@ fn a_restart_before_a_pinned_block_commits_passes_in_other_seeds() {
 #[test]
 #[should_panic(expected = "fails recovery")]
 fn known_issue_a_byzantine_leader_slows_the_recovery_of_a_bare_quorum_in_some_seeds() {
-    assert_no_seed_fails("tests/scenarios/chaos-seed-9200231.toml", &["recovery"]);
+    let maxima = [("recovery_net_max_ms", 3250.0)];
+    assert_no_seed_fails("tests/scenarios/chaos-seed-9200231.toml", &["recovery"], &maxima);
 }
 
 #[test]
@@ -74,52 +76,74 @@ fn two_one_way_cuts_at_an_honest_leader_pause_commits_for_under_2_s_in_other_see
 #[test]
 #[should_panic(expected = "fails recovery")]
 fn known_issue_random_faults_delay_a_recovery_in_some_seeds() {
-    for seed in [410_000_034, 410_000_054, 410_000_164] {
-        assert_chaos_seed_passes(seed, "recovery");
-    }
+    let seeds = [410_000_034, 410_000_054, 410_000_164];
+    let maxima = [("recovery_net_max_ms", 2550.0), ("violation_count", 1.0)];
+    assert_chaos_seeds_pass(&seeds, "recovery", &maxima);
 }
 
 /// Most links gain 241 ms during the outage, and the next leader is silent.
 #[test]
 #[should_panic(expected = "fails recovery")]
 fn known_issue_a_silent_leader_keeps_its_view_for_2_s_after_the_link_delay_rises() {
-    assert_chaos_seed_passes(640_001_953, "recovery");
+    let maxima = [("recovery_net_max_ms", 3250.0), ("violation_count", 1.0)];
+    assert_chaos_seeds_pass(&[640_001_953], "recovery", &maxima);
 }
 
 /// The seed has no liar. Its links lose 1% of their packets in bursts.
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
 fn known_issue_view_requests_on_lossy_links_delay_the_first_commit() {
-    assert_chaos_seed_passes(640_002_825, "fair_capacity");
+    let maxima = [("commit_wait_max_ms", 2850.0), ("violation_count", 1.0)];
+    assert_chaos_seeds_pass(&[640_002_825], "fair_capacity", &maxima);
 }
 
 /// All validators restart 8 s before a cutoff, and their log syncs then take 1.9 s.
 #[test]
 #[should_panic(expected = "fails timely_inclusion")]
 fn known_issue_restarted_validators_with_stalled_disks_refuse_timely_bids() {
-    assert_chaos_seed_passes(640_004_423, "timely_inclusion");
+    let maxima = [("missed_bid_count", 14.0), ("missed_accepted_bid_count", 10.0)];
+    assert_chaos_seeds_pass(&[640_004_423], "timely_inclusion", &maxima);
 }
 
-/// A false violation: log syncs take 1.3 s, and the limit has no allowance for them.
+/// Log syncs take 1.3 s, and the stakes change during the recovery.
 #[test]
-#[should_panic(expected = "fails recovery")]
-fn known_issue_the_checker_omits_slow_disks_from_a_recovery_with_a_stake_change() {
-    assert_chaos_seed_passes(640_000_811, "recovery");
+fn a_recovery_with_slow_disks_and_a_stake_change_meets_its_limit() {
+    assert_only_allowed_failures(&simulate_chaos_seeds(&[640_000_811]), &[]);
 }
 
-/// A false violation: only a discarded block had created the cutoff whose close is skipped.
+/// Validators cast cutoff votes for an auction that only a discarded block has created.
 #[test]
-#[should_panic(expected = "fails bounded_influence")]
-fn known_issue_the_checker_takes_cutoff_votes_for_time_votes() {
-    assert_chaos_seed_passes(640_002_573, "bounded_influence");
+fn cutoff_votes_for_an_uncreated_auction_are_no_skipped_close() {
+    assert_only_allowed_failures(&simulate_chaos_seeds(&[640_002_573]), &[]);
 }
 
-/// Panics with "fails `check`" only if no other check fails.
-fn assert_chaos_seed_passes(seed: u64, check: &str) {
+fn simulate_chaos_seeds(seeds: &[u64]) -> Vec<Report> {
     let scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
-    let reports = simulate_seeds(&scenario, seed..seed + 1);
-    assert_only_allowed_failures(&reports, &[check]);
-    assert!(list_failed_checks(&reports[0]).is_empty(), "seed {seed} fails {check}");
+    seeds.iter().flat_map(|&seed| simulate_seeds(&scenario, seed..seed + 1)).collect()
+}
+
+fn assert_chaos_seeds_pass(seeds: &[u64], check: &str, maxima: &[(&str, f64)]) {
+    assert_no_report_fails(&simulate_chaos_seeds(seeds), &[check], maxima);
+}
+
+/// Panics with "fails `allowed_checks[0]`" only if no check outside `allowed_checks` fails, and no failing
+/// report exceeds `maxima`. Those bound the size of the known issue, by report field. Each is the largest
+/// measured or documented value plus about 25%, or plus 2 for a small count other than `violation_count`.
+fn assert_no_report_fails(reports: &[Report], allowed_checks: &[&str], maxima: &[(&str, f64)]) {
+    assert_only_allowed_failures(reports, allowed_checks);
+    for report in reports.iter().filter(|report| !report.is_success()) {
+        let (figures, seed) = (serde_json::to_value(report).unwrap(), report.seed);
+        for &(name, max) in maxima {
+            let value = &figures[name];
+            println!("{name} is {value} in seed {seed}");
+            let is_bounded = value.as_f64().is_some_and(|value| value <= max);
+            assert!(is_bounded, "{name} is {value} in seed {seed}; expected at most {max}");
+        }
+    }
+    let check = allowed_checks[0];
+    for report in reports {
+        assert!(!list_failed_checks(report).contains(check), "seed {} fails {check}", report.seed);
+    }
 }
 
 /// `recovery_max_ms` includes the time for which a further fault restarts the limit of `recovery`.
@@ -131,16 +155,17 @@ fn successive_fetch_timeouts_delay_no_recovery_in_other_seeds() {
 
 /// Panics at the first of 48 seeds that fails `allowed_checks[0]`. At a failure rate of 10%, all of
 /// them pass with a probability under 1%.
-fn assert_no_seed_fails(path: &str, allowed_checks: &[&str]) {
-    assert_no_scenario_seed_fails(&read_scenario(Path::new(path)), allowed_checks);
+fn assert_no_seed_fails(path: &str, allowed_checks: &[&str], maxima: &[(&str, f64)]) {
+    assert_no_scenario_seed_fails(&read_scenario(Path::new(path)), allowed_checks, maxima);
 }
 
-fn assert_no_scenario_seed_fails(scenario: &Scenario, allowed_checks: &[&str]) {
-    let check = allowed_checks[0];
+fn assert_no_scenario_seed_fails(
+    scenario: &Scenario,
+    allowed_checks: &[&str],
+    maxima: &[(&str, f64)],
+) {
     for seed in 1..=48 {
-        let reports = simulate_seeds(scenario, seed..seed + 1);
-        assert_only_allowed_failures(&reports, allowed_checks);
-        assert!(!list_failed_checks(&reports[0]).contains(check), "seed {seed} fails {check}");
+        assert_no_report_fails(&simulate_seeds(scenario, seed..seed + 1), allowed_checks, maxima);
     }
 }
 
@@ -149,21 +174,28 @@ fn assert_no_scenario_seed_fails(scenario: &Scenario, allowed_checks: &[&str]) {
 fn known_issue_liars_change_views_of_short_blocks_in_some_seeds() {
     let text = include_str!("scenarios/single-holder-batches.toml");
     let scenario = Scenario::parse_with_short_blocks(text).unwrap();
-    assert_no_scenario_seed_fails(&scenario, &["view_change_count", "max_commit_gap_ms"]);
+    let maxima = [("view_change_count", 6.0), ("commit_wait_max_ms", 2850.0)];
+    assert_no_scenario_seed_fails(&scenario, &["view_change_count", "max_commit_gap_ms"], &maxima);
 }
 
 #[test]
 #[should_panic(expected = "fails view_change_count")]
 fn known_issue_liars_and_lossy_validators_replace_an_honest_leader_in_some_seeds() {
     let path = Path::new("tests/scenarios/lossy-leader-link-six-regions.toml");
-    assert_no_scenario_seed_fails(&read_resized_scenario(path, 16), &["view_change_count"]);
+    let maxima = [("view_change_count", 4.0)];
+    assert_no_scenario_seed_fails(
+        &read_resized_scenario(path, 16),
+        &["view_change_count"],
+        &maxima,
+    );
 }
 
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
 fn known_issue_bursts_of_loss_pause_the_commits_of_a_bare_quorum_in_some_seeds() {
     let allowed_checks = ["fair_capacity", "max_commit_gap_ms"];
-    assert_no_seed_fails("tests/scenarios/bare-quorum-loss-bursts.toml", &allowed_checks);
+    let maxima = [("commit_wait_max_ms", 3850.0)];
+    assert_no_seed_fails("tests/scenarios/bare-quorum-loss-bursts.toml", &allowed_checks, &maxima);
 }
 
 #[test]
@@ -171,19 +203,45 @@ fn known_issue_bursts_of_loss_pause_the_commits_of_a_bare_quorum_in_some_seeds()
 fn known_issue_loss_of_half_the_packets_pauses_the_commits_of_short_blocks_in_some_seeds() {
     let text = include_str!("scenarios/backlog-after-heavy-loss.toml");
     let scenario = Scenario::parse_with_short_blocks(text).unwrap();
-    assert_no_scenario_seed_fails(&scenario, &["fair_capacity"]);
+    let maxima = [("commit_wait_max_ms", 5000.0)];
+    assert_no_scenario_seed_fails(&scenario, &["fair_capacity"], &maxima);
 }
 
 #[test]
 #[should_panic(expected = "fails recovery")]
 fn known_issue_slow_lossy_links_delay_the_recovery_from_a_partition_in_some_seeds() {
-    assert_no_seed_fails("tests/stalls/slow-lossy-links.toml", &["recovery"]);
+    let maxima = [("recovery_net_max_ms", 3250.0)];
+    assert_no_seed_fails("tests/stalls/slow-lossy-links.toml", &["recovery"], &maxima);
 }
 
 #[test]
 #[should_panic(expected = "fails timely_inclusion")]
 fn known_issue_silent_leaders_delay_a_creation_past_its_cutoff_and_make_bids_late() {
-    assert_no_seed_fails("tests/stalls/silent-leaders-delay-creation.toml", &["timely_inclusion"]);
+    let maxima = [("missed_bid_count", 6.0)];
+    assert_no_seed_fails(
+        "tests/stalls/silent-leaders-delay-creation.toml",
+        &["timely_inclusion"],
+        &maxima,
+    );
+}
+
+#[test]
+#[should_panic(expected = "fails recovery")]
+fn known_issue_a_liar_slows_the_recovery_from_an_outage_at_final_cutoffs_in_some_seeds() {
+    let maxima = [("recovery_net_max_ms", 3450.0), ("violation_count", 1.0)];
+    assert_no_seed_fails(
+        "tests/stalls/liar-after-outage-at-final-cutoffs.toml",
+        &["recovery"],
+        &maxima,
+    );
+}
+
+#[test]
+#[should_panic(expected = "fails recovery")]
+fn known_issue_withheld_time_votes_slow_the_recovery_from_an_outage_in_some_seeds() {
+    let path = "tests/stalls/liars-withhold-time-votes-after-outage.toml";
+    let maxima = [("recovery_net_max_ms", 2650.0), ("violation_count", 1.0)];
+    assert_no_seed_fails(path, &["recovery"], &maxima);
 }
 
 /// A cheaper run with the failure of `resized_slow::bids-after-pause-on-slow-links`.
@@ -197,14 +255,20 @@ fn known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits() {
     let known_failures = &scenario.expected_failures | &scenario.intermittent_failures;
     let other_checks = known_failures.iter().map(String::as_str);
     let allowed_checks = Vec::from_iter(["fair_capacity"].into_iter().chain(other_checks));
-    assert_no_scenario_seed_fails(&scenario, &allowed_checks);
+    let maxima = [
+        ("commit_wait_max_ms", 12_500.0),
+        ("missed_accepted_bid_count", 2300.0),
+        ("uncertified_count", 8150.0),
+    ];
+    assert_no_scenario_seed_fails(&scenario, &allowed_checks, &maxima);
 }
 
 #[test]
 #[should_panic(expected = "fails median_accuracy")]
 fn known_issue_a_one_way_partition_dates_a_pinned_block_early_in_some_seeds() {
     let path = "tests/stalls/one-way-partition-at-pinned-close.toml";
-    assert_no_seed_fails(path, &["median_accuracy"]);
+    let maxima = [("time_error_max_ms", 4150.0), ("violation_count", 1.0)];
+    assert_no_seed_fails(path, &["median_accuracy"], &maxima);
 }
 
 /// The region's uplink carries a third of its load.
@@ -214,14 +278,17 @@ fn known_issue_a_full_uplink_of_a_region_pauses_commits_in_some_seeds() {
     let mut scenario = read_scenario(Path::new("tests/scenarios/network-uplink-limit.toml"));
     scenario.network.uplink_mbit_per_s.insert("us-east".to_owned(), 4.0);
     let allowed_checks = ["fair_capacity", "latency_p99_ms", "view_change_count"];
-    assert_no_scenario_seed_fails(&scenario, &allowed_checks);
+    let maxima =
+        [("commit_wait_max_ms", 3800.0), ("latency_p99_ms", 2200.0), ("view_change_count", 4.0)];
+    assert_no_scenario_seed_fails(&scenario, &allowed_checks, &maxima);
 }
 
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
 fn known_issue_a_catch_up_on_loaded_links_pauses_commits_for_over_2_s_in_some_seeds() {
     let path = "tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml";
-    assert_no_seed_fails(path, &["fair_capacity", "max_commit_gap_ms"]);
+    let maxima = [("commit_wait_max_ms", 2800.0)];
+    assert_no_seed_fails(path, &["fair_capacity", "max_commit_gap_ms"], &maxima);
 }
 
 #[test]
@@ -423,7 +490,8 @@ fn a_peak_of_bids_counts_after_the_loss_of_referenced_chunks() {
 #[should_panic(expected = "fails missed_accepted_bid_count")]
 fn known_issue_accepted_bids_that_exceed_an_interface_with_a_short_queue_are_late() {
     let allowed_checks = ["missed_accepted_bid_count", "timely_inclusion"];
-    assert_no_seed_fails("tests/peaks/exceeded-short-queue.toml", &allowed_checks);
+    let maxima = [("missed_accepted_bid_count", 90.0)];
+    assert_no_seed_fails("tests/peaks/exceeded-short-queue.toml", &allowed_checks, &maxima);
 }
 
 #[test]

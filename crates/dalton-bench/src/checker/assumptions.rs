@@ -4,7 +4,7 @@
 //! the violation that it causes.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use dalton_types::{ValidatorIndex, ValidatorMask};
@@ -151,7 +151,17 @@ impl FaultTimeline {
     }
 
     pub fn get_plan_at(&self, at: ReferenceTime) -> &Plan {
-        &self.plans[self.plans.partition_point(|(since, _)| *since <= at).saturating_sub(1)].1
+        &self.plans[self.find_plan_index(at)].1
+    }
+
+    /// Yields the plan for each set of stakes that applied in `period`.
+    pub fn iter_plans(&self, period: RangeInclusive<ReferenceTime>) -> impl Iterator<Item = &Plan> {
+        let indexes = self.find_plan_index(*period.start())..=self.find_plan_index(*period.end());
+        indexes.map(|index| &*self.plans[index].1)
+    }
+
+    fn find_plan_index(&self, at: ReferenceTime) -> usize {
+        self.plans.partition_point(|(since, _)| *since <= at).saturating_sub(1)
     }
 
     pub fn find_extra_delay_ms(

@@ -1,6 +1,6 @@
 //! `timely_inclusion`, `confirmed_inclusion` and the figures on bids, for auctions with and without sealing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use dalton_types::{
@@ -64,6 +64,8 @@ impl Auction {
 pub(super) struct AuctionChecker {
     auctions: BTreeMap<AuctionIndex, Auction>,
     cutoffs: BTreeMap<ReferenceTime, Cutoff>,
+    /// Those that an extension or the load of `[operations]` has set.
+    committed_cutoffs: BTreeSet<ReferenceTime>,
     /// By the key of an auction's creation, its last extended cutoff and when that first committed.
     extensions: HashMap<TransactionKey, (ReferenceTime, ReferenceTime)>,
     /// The honest validators that accepted each bid, and when.
@@ -87,6 +89,7 @@ impl AuctionChecker {
         Self {
             cutoffs: auctions.values().map(|auction| (auction.cutoff, Cutoff::default())).collect(),
             auctions,
+            committed_cutoffs: BTreeSet::new(),
             extensions: HashMap::default(),
             acceptances: HashMap::default(),
             refused_bids: HashSet::default(),
@@ -120,10 +123,15 @@ impl AuctionChecker {
         }
         let cutoff = ReferenceTime::from_timestamp(auction.summary.cutoff_ms);
         self.cutoffs.entry(cutoff).or_default();
+        self.add_committed_cutoff(cutoff);
         let last = self.extensions.entry(auction.summary.id.into()).or_insert((cutoff, at));
         if cutoff > last.0 {
             *last = (cutoff, at);
         }
+    }
+
+    pub(super) fn add_committed_cutoff(&mut self, cutoff: ReferenceTime) {
+        self.committed_cutoffs.insert(cutoff);
     }
 
     pub(super) fn add_close(&mut self, close_ms: Timestamp, time_ms: Timestamp) {
@@ -186,6 +194,15 @@ impl AuctionChecker {
             self.check_inclusion(context, clocks, &self.auctions[&index], bid, result);
         }
         self.measure_bids(context, transactions, &bids);
+    }
+
+    /// Returns whether the plan has `cutoff`, but the stored chain has no auction with it. Call this after
+    /// [`Self::finish`].
+    pub(super) fn is_cutoff_uncreated(&self, cutoff: ReferenceTime) -> bool {
+        let mut planned = self.auctions.values().filter(|it| it.cutoff == cutoff).peekable();
+        planned.peek().is_some()
+            && planned.all(|auction| !auction.is_created())
+            && !self.committed_cutoffs.contains(&cutoff)
     }
 
     fn count_auctions(&self, context: &mut Context, clocks: &ClockChecker) {

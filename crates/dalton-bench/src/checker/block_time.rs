@@ -13,6 +13,7 @@ use dalton_types::{
 };
 
 use super::Context;
+use super::auctions::AuctionChecker;
 use super::clocks::ClockChecker;
 use crate::history::{CommitObservation, ReferenceTime};
 use crate::plan::Plan;
@@ -63,6 +64,21 @@ struct MinorityBlock {
     detail: String,
 }
 
+/// A close that a block has passed.
+struct SkippedClose {
+    close_ms: Timestamp,
+    /// From the first vote to the block's commit, if the cluster was timely and a quorum voted.
+    timely_period: Option<Range<ReferenceTime>>,
+}
+
+/// A block that passes closes with honest votes.
+struct SkippingBlock {
+    height: Height,
+    time_ms: Timestamp,
+    /// In time order. The first one that the committed chain has scheduled is judged.
+    closes: Vec<SkippedClose>,
+}
+
 pub(super) struct BlockTimeChecker {
     /// Per validator, the votes that no committed block has passed.
     votes: Vec<VecDeque<ObservedVote>>,
@@ -73,6 +89,7 @@ pub(super) struct BlockTimeChecker {
     close_spread_ms: Samples,
     time_span_ms: u64,
     late_blocks: Vec<LateBlock>,
+    skipping_blocks: Vec<SkippingBlock>,
     /// The cutoffs whose blocks were judged by the readings of a minority of the honest stake.
     minority_cutoffs_ms: Vec<Timestamp>,
     /// Each is a violation unless it counts a bid, and the next cutoff has no block that could.
@@ -94,6 +111,7 @@ impl BlockTimeChecker {
             close_spread_ms: Samples::default(),
             time_span_ms: 0,
             late_blocks: Vec::new(),
+            skipping_blocks: Vec::new(),
             minority_cutoffs_ms: Vec::new(),
             minority_blocks: Vec::new(),
             heights_with_bids: BTreeSet::new(),
@@ -136,7 +154,7 @@ impl BlockTimeChecker {
         for votes in &mut self.votes {
             votes.retain(|vote| vote.reading.close_ms > parent_time_ms);
         }
-        let mut votes = self.list_block_votes(&commit.readings);
+        let mut votes = self.list_block_votes(&commit.readings, parent_time_ms);
         // A cutoff certificate can hold a second vote of a validator.
         let used = self.votes.iter().flatten().filter(|vote| vote.is_among(&commit.readings));
         let signed: Vec<_> = used.chain(&votes).copied().collect();
@@ -185,7 +203,7 @@ impl BlockTimeChecker {
         }
         let close_ms = find_median(plan, votes.iter(), get_close)?;
         let read_at = find_median(plan, votes.iter(), |vote| vote.read_at)?;
-        self.check_skipped_close(context, clocks, at, commit);
+        self.record_skipped_closes(context, clocks, at, parent_time_ms, commit);
         let for_close = votes.iter().filter(|vote| vote.reading.close_ms == close_ms);
         let latest_punctual_ms = close_ms.add_ms(MAX_TIMER_LATENESS_MS);
         let punctual =
@@ -299,7 +317,7 @@ impl BlockTimeChecker {
             format!("{}: {window_ms}..{timestamp_ms} for {close_ms}", reading.validator)
         };
         let used = Vec::from_iter(commit.readings.iter().map(format_reading));
-        let first_votes = self.list_block_votes(&[]);
+        let first_votes = self.list_block_votes(&[], Timestamp(0));
         let first = Vec::from_iter(first_votes.iter().map(|vote| format_reading(&vote.reading)));
         let CommitObservation { height, time_ms, .. } = commit;
         tracing::info!(%height, %time_ms, ?used, ?first, "a block misses the median reading");
@@ -386,40 +404,86 @@ impl BlockTimeChecker {
     }
 
     /// Validators may abandon a close only if the cluster is not timely before it is committed.
-    fn check_skipped_close(
-        &self,
-        context: &mut Context,
+    ///
+    /// They also cast cutoff votes, without time votes, for a creation that is not committed yet. If it
+    /// never succeeds, that close does not exist.
+    pub(super) fn check_skipped_closes(&self, context: &mut Context, auctions: &AuctionChecker) {
+        let interval_ms = context.plan.scenario.block_interval_ms;
+        let is_scheduled = |SkippedClose { close_ms, .. }: &&SkippedClose| {
+            let cutoff = ReferenceTime::from_timestamp(close_ms.add_ms(CUTOFF_GUARD_MS));
+            close_ms.0.is_multiple_of(interval_ms) || !auctions.is_cutoff_uncreated(cutoff)
+        };
+        for SkippingBlock { height, time_ms, closes } in &self.skipping_blocks {
+            if let Some(SkippedClose { close_ms, timely_period: Some(period) }) =
+                closes.iter().find(is_scheduled)
+            {
+                context.report.add_timing_violation(
+                    Guarantee::BoundedInfluence,
+                    period.clone(),
+                    format_args!(
+                        "block {height} has time {time_ms} and skips {close_ms}, at which a quorum closed"
+                    ),
+                );
+            }
+        }
+    }
+
+    /// Records the closes that `commit` passes, up to the first that is no cutoff's.
+    fn record_skipped_closes(
+        &mut self,
+        context: &Context,
         clocks: &ClockChecker,
         at: ReferenceTime,
+        parent_time_ms: Timestamp,
         &CommitObservation { height, time_ms, .. }: &CommitObservation,
-    ) -> Option<()> {
-        let (plan, mut votes) = (&context.plan, self.list_block_votes(&[]));
+    ) {
+        let find_close = |after_ms| self.find_next_close(context, clocks, at, after_ms);
+        let closes = std::iter::successors(find_close(parent_time_ms), |previous| {
+            let cutoff = ReferenceTime::from_timestamp(previous.close_ms.add_ms(CUTOFF_GUARD_MS));
+            context.cutoffs.contains(&cutoff).then(|| find_close(previous.close_ms))?
+        });
+        let closes: Vec<_> =
+            closes.take_while(|it| time_ms >= it.close_ms.add_ms(CUTOFF_GUARD_MS)).collect();
+        if !closes.is_empty() {
+            self.skipping_blocks.push(SkippingBlock { height, time_ms, closes });
+        }
+    }
+
+    /// Returns the median close of the honest validators' first votes after `after_ms`.
+    fn find_next_close(
+        &self,
+        context: &Context,
+        clocks: &ClockChecker,
+        committed_at: ReferenceTime,
+        after_ms: Timestamp,
+    ) -> Option<SkippedClose> {
+        let (plan, mut votes) = (&context.plan, self.list_block_votes(&[], after_ms));
         let close_ms = find_median(plan, votes.iter(), |vote| vote.reading.close_ms)?;
         votes.retain(|vote| {
             vote.reading.close_ms == close_ms
                 && vote.reading.timestamp_ms < close_ms.add_ms(CUTOFF_GUARD_MS)
         });
         let voters: ValidatorMask = votes.iter().map(|vote| vote.reading.validator).collect();
-        let period = votes.iter().map(|vote| vote.read_at).min()?..at;
-        if time_ms >= close_ms.add_ms(CUTOFF_GUARD_MS)
-            && clocks.are_sources_accurate_since(period.start)
-            && self.first_commit_at? < period.start
-            && plan.is_quorum(voters - context.timeline.find_late_voters(&period))
-        {
-            let detail = format_args!(
-                "block {height} has time {time_ms} and skips {close_ms}, at which a quorum closed"
-            );
-            context.report.add_timing_violation(Guarantee::BoundedInfluence, period, detail);
-        }
-        Some(())
+        let period = votes.iter().map(|vote| vote.read_at).min().map(|start| start..committed_at);
+        let timely_period = period.filter(|period| {
+            clocks.are_sources_accurate_since(period.start)
+                && self.first_commit_at.is_some_and(|at| at < period.start)
+                && plan.is_quorum(voters - context.timeline.find_late_voters(period))
+        });
+        Some(SkippedClose { close_ms, timely_period })
     }
 
     /// Returns one vote per honest validator: its earliest among `used_readings`, or else its first
-    /// after the parent.
-    fn list_block_votes(&self, used_readings: &[TimeReading]) -> Vec<ObservedVote> {
+    /// for a close after `after_ms`.
+    fn list_block_votes(
+        &self,
+        used_readings: &[TimeReading],
+        after_ms: Timestamp,
+    ) -> Vec<ObservedVote> {
         let select_vote = |votes: &VecDeque<ObservedVote>| {
             let used = votes.iter().find(|vote| vote.is_among(used_readings));
-            used.or_else(|| votes.iter().rev().min_by_key(|vote| vote.reading.close_ms)).copied()
+            let later = votes.iter().rev().filter(|vote| vote.reading.close_ms > after_ms);
+            used.or_else(|| later.min_by_key(|vote| vote.reading.close_ms)).copied()
         };
         self.votes.iter().filter_map(select_vote).collect()
     }

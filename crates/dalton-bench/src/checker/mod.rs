@@ -298,6 +298,7 @@ impl Checker {
     /// Adds the cutoff of an auction that the plan does not list.
     pub fn add_cutoff(&mut self, cutoff: ReferenceTime) {
         self.context.cutoffs.insert(cutoff);
+        self.auctions.add_committed_cutoff(cutoff);
     }
 
     pub fn add_successful_operation(&mut self, kind: String) {
@@ -349,6 +350,7 @@ impl Checker {
         self.stages.finish(context);
         self.clocks.finish(context);
         self.auctions.finish(context, &self.transactions, &self.clocks);
+        self.block_time.check_skipped_closes(context, &self.auctions);
         self.sealing.finish(context, end);
         self.attacks.finish(context, &self.transactions);
         self.transactions.finish(context);

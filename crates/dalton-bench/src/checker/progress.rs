@@ -42,6 +42,8 @@ struct CommitWait {
     limit_start: ReferenceTime,
     /// The honest validators that are connected, and since when.
     members: BTreeMap<ValidatorIndex, ReferenceTime>,
+    /// When `members` was last updated. They are a quorum with the stakes of that time.
+    members_updated_at: ReferenceTime,
     /// The views of the wait, with the one in which it began.
     view_count: u32,
     /// The timeouts of the views with a reachable Byzantine leader. `fair_capacity` assumes an
@@ -82,18 +84,21 @@ impl CommitWait {
     }
 
     /// Returns what the delays and sync times injected in `period` cost the fastest quorum of its start.
+    /// Blocks must commit in each epoch of the wait, so the stakes with the slowest such quorum count.
     fn compute_injected_wait_ms(&self, context: &Context, period: Range<ReferenceTime>) -> f64 {
-        let Context { plan, timeline, max_delay_ms, .. } = context;
+        let Context { timeline, max_delay_ms, .. } = context;
         let members = self.members.iter().filter(|&(_, &since)| since <= period.start);
         let members = members.map(|(&member, _)| member).collect();
         let trip_count =
             COMMIT_TRIP_COUNT + if self.is_recovery { RECONNECTION_TRIP_COUNT } else { 0.0 };
-        let wait_ms = find_quorum_maximum(plan, members, |validator| {
+        let compute_wait_ms = |validator| {
             let delay_ms = max_delay_ms + timeline.find_extra_delay_ms(validator, &period);
             trip_count * (delay_ms - MAX_ASSUMED_DELAY_MS).max(0.0)
                 + COMMIT_SYNC_COUNT * timeline.find_sync_latency_ms(validator, &period)
-        });
-        wait_ms.unwrap_or(0.0)
+        };
+        (timeline.iter_plans(period.start..=self.members_updated_at))
+            .filter_map(|plan| find_quorum_maximum(plan, members, compute_wait_ms))
+            .fold(0.0, f64::max)
     }
 }
 
@@ -160,7 +165,7 @@ impl ProgressChecker {
                 let quorum_since =
                     find_quorum_maximum(plan, members, |member| self.connected_since[&member]);
                 wait.limit_start = wait.limit_start.max(quorum_since.unwrap_or(at));
-                wait.members = self.connected_since.clone();
+                (wait.members, wait.members_updated_at) = (self.connected_since.clone(), at);
                 if !(self.leader & (self.reachable - reachable)).is_empty() {
                     wait.limit_start = at;
                 }
@@ -265,6 +270,7 @@ impl ProgressChecker {
             has_backlog,
             limit_start: since,
             members: self.connected_since.clone(),
+            members_updated_at: since,
             view_count: 1,
             leader_allowance_ms: 0.0,
             extended_view: None,
@@ -285,6 +291,7 @@ impl ProgressChecker {
             tracing::info!(since_s, waited_ms, net_ms, "a recovery has ended");
             update_maximum(&mut context.report.recovery_net_max_ms, net_ms);
         }
+        update_maximum(&mut context.report.commit_wait_max_ms, waited_ms);
         context.report.cases.add_judged(guarantee);
         if waited_ms > limit_ms {
             let has_successive_liars = wait.successive_liars.get_count() > 1;

@@ -48,6 +48,7 @@ pub struct Report {
     pub block_interval_mean_ms: Option<f64>,
     pub commit_lag_p50_ms: Option<f64>,
     pub max_commit_gap_ms: Option<f64>,
+    pub commit_wait_max_ms: Option<f64>,
     pub backlog_drain_max_ms: Option<f64>,
     pub rejoin_max_ms: Option<f64>,
     pub restore_count: u64,

@@ -85,45 +85,54 @@ fn create_minority_block(liars: &[u16], time_ms: u64, read_ms: u64) -> History {
     history.commit_until(time_ms - INTERVAL_MS);
     history.inject(time_ms - 40, FaultEvent::Pause(create_mask(&[1, 2])));
     history.inject(5090, FaultEvent::Resume(create_mask(&[1, 2])));
-    let mut commit = history.get_last_commit().clone();
-    (commit.height, commit.time_ms) =
-        (commit.height.add_blocks(1), GENESIS_TIME_MS.add_ms(time_ms));
+    let honest = [(0, time_ms, read_ms), (1, 5100, 5100), (2, 5100, 5100)];
+    let liars = liars.iter().map(|&liar| (liar, time_ms, time_ms));
+    commit_delayed_block(&mut history, time_ms, liars.chain(honest));
+    history
+}
+
+/// Observes a vote for `close_ms` that `validator` reads at `read_ms`, and returns its reading.
+fn cast_vote(history: &mut History, validator: u16, close_ms: u64, read_ms: u64) -> TimeReading {
+    let close_ms = GENESIS_TIME_MS.add_ms(close_ms);
+    let reading = TimeReading {
+        validator: ValidatorIndex(validator),
+        previous_close_ms: close_ms.subtract_ms(25),
+        close_ms,
+        timestamp_ms: close_ms,
+    };
+    let read_at = get_time(read_ms);
+    history.observe(read_ms, validator, Observation::TimeVote { reading, read_at });
+    reading
+}
+
+/// Commits a block with `time_ms` at 5,200 ms. `votes` has the arguments of [`cast_vote`].
+fn commit_delayed_block(
+    history: &mut History,
+    time_ms: u64,
+    votes: impl IntoIterator<Item = (u16, u64, u64)>,
+) {
     let parent = &history.last_header;
     let header = BlockHeader {
-        height: commit.height,
+        height: parent.height.add_blocks(1),
         parent_hash: parent.get_hash(),
-        time_ms: commit.time_ms,
+        time_ms: GENESIS_TIME_MS.add_ms(time_ms),
         ..parent.clone()
     };
-    commit.header_hash = header.get_hash();
+    let commit = CommitObservation {
+        height: header.height,
+        header_hash: header.get_hash(),
+        time_ms: header.time_ms,
+        readings: (votes.into_iter())
+            .map(|(validator, close_ms, read_ms)| cast_vote(history, validator, close_ms, read_ms))
+            .collect(),
+        cutoff_close_ms: (time_ms == 4500).then_some(header.time_ms),
+        batches: Vec::new(),
+    };
     history.stored_blocks.push((header.clone(), Vec::new()));
     history.last_header = header;
-    (commit.cutoff_close_ms, commit.readings, commit.batches) =
-        ((time_ms == 4500).then_some(commit.time_ms), Vec::new(), Vec::new());
-    let honest = [(0, time_ms, read_ms), (1, 5100, 5100), (2, 5100, 5100)];
-    for (validator, close_ms, at_ms) in
-        liars.iter().map(|&liar| (liar, time_ms, time_ms)).chain(honest)
-    {
-        let close_ms = GENESIS_TIME_MS.add_ms(close_ms);
-        let reading = TimeReading {
-            validator: ValidatorIndex(validator),
-            previous_close_ms: close_ms.subtract_ms(25),
-            close_ms,
-            timestamp_ms: close_ms,
-        };
-        commit.readings.push(reading);
-        if !liars.contains(&validator) {
-            history.observe(
-                at_ms,
-                validator,
-                Observation::TimeVote { reading, read_at: get_time(at_ms) },
-            );
-        }
-    }
     (0..3).for_each(|validator| {
         history.observe(5200, validator, Observation::Commit(commit.clone()))
     });
-    history
 }
 
 #[test]
@@ -169,6 +178,100 @@ fn earlier_block_with_s_minus_2f_votes_passes_only_if_it_counts_a_bid_of_a_misse
             "{report}"
         );
     }
+}
+
+#[test]
+fn earlier_block_with_s_minus_2f_votes_passes_before_a_cutoff_block_only_if_a_minority_dates_that()
+{
+    use TransactionResult::{Applied, BidInTime};
+    use dalton_types::CloseStatus::Degraded;
+    for (liars, read_ms, result, cutoff_voters, closed_cutoffs_ms, is_violated) in [
+        (&[3][..], 4400, BidInTime, &[0, 3][..], &[CUTOFF_MS][..], false),
+        // The earlier block has too little stake, misses its own votes' median, or counts no bid.
+        (&[], 4400, BidInTime, &[0, 3], &[CUTOFF_MS], true),
+        (&[3], 4401, BidInTime, &[0, 3], &[CUTOFF_MS], true),
+        (&[3], 4400, Applied, &[0, 3], &[CUTOFF_MS], true),
+        // The cutoff's block has the votes of too little stake, or of most honest stake.
+        (&[3], 4400, BidInTime, &[0], &[CUTOFF_MS], true),
+        (&[3], 4400, BidInTime, &[0, 1, 3], &[CUTOFF_MS], true),
+        // No auction closes at that cutoff, or another one closes between the two blocks.
+        (&[3], 4400, BidInTime, &[0, 3], &[], true),
+        (&[3], 4400, BidInTime, &[0, 3], &[4450, CUTOFF_MS], true),
+    ] {
+        let mut history = create_minority_block(liars, 4350, read_ms);
+        history.certify(Purpose::Bid { auction: 0 }, 4300, result);
+        let height = history.last_header.height;
+        commit_delayed_block(&mut history, 4500, cutoff_voters.iter().map(|&it| (it, 4500, 4500)));
+        for &cutoff_ms in closed_cutoffs_ms {
+            let (cutoff_ms, unconfirmed) = (GENESIS_TIME_MS.add_ms(cutoff_ms), create_mask(&[2]));
+            let closing = Observation::AuctionClosed { cutoff_ms, status: Degraded, unconfirmed };
+            history.observe(5300, 0, closing);
+        }
+        let report = history.create_report();
+        let is_found = report.violations.iter().any(|violation| {
+            violation.guarantee == Guarantee::MedianAccuracy
+                && violation.detail.starts_with(&format!("the time of block {height} "))
+        });
+        assert_eq!(is_found, is_violated, "{report}");
+        if !is_violated {
+            let figures = (report.minority_block_count, report.minority_time_error_max_ms);
+            assert_eq!(figures, (2, Some(750.0)));
+        }
+    }
+}
+
+/// Returns a history in which all honest validators vote at the close of a second auction's cutoff, and
+/// the next block passes that close. The creation has `result`, or is in no block.
+fn create_skipped_cutoff_close(close_ms: u64, result: Option<TransactionResult>) -> History {
+    let mut history = History::new();
+    let cutoff_s = (close_ms + dalton_types::CUTOFF_GUARD_MS) as f64 / 1e3;
+    history.scenario += &format!("\n[[auctions]]\ncutoff_s = {cutoff_s}");
+    if let Some(result) = result {
+        history.certify(Purpose::Announcement { auction: 1 }, 2900, result);
+    }
+    history.commit_until(close_ms - 1);
+    for validator in 0..3 {
+        cast_vote(&mut history, validator, close_ms, close_ms);
+    }
+    history
+}
+
+#[test]
+fn skipped_cutoff_close_violates_bounded_influence_unless_the_chain_never_scheduled_it() {
+    use TransactionResult::{Applied, CutoffTooNear};
+    for (close_ms, result, is_violated) in [
+        (6075, Some(Applied), true),
+        (6075, Some(CutoffTooNear), false),
+        (6075, None, false),
+        // This is also a regular close.
+        (6000, Some(CutoffTooNear), true),
+    ] {
+        let mut history = create_skipped_cutoff_close(close_ms, result);
+        history.commit_block(6150, Deviation::default());
+        history.assert_violations(if is_violated { &[Guarantee::BoundedInfluence] } else { &[] });
+    }
+}
+
+#[test]
+fn skipped_close_of_an_extension_violates_bounded_influence_beside_a_refused_creation() {
+    let mut history = create_skipped_cutoff_close(6075, Some(TransactionResult::CutoffTooNear));
+    let mut auction = sealing::create_auction_state(20, dalton_types::AuctionPhase::Open);
+    (auction.summary.cutoff_ms, auction.extension_count) = (GENESIS_TIME_MS.add_ms(6100), 1);
+    history.observe(3100, 0, Observation::SealedAuction(Box::new(auction)));
+    history.commit_block(6150, Deviation::default());
+    history.assert_violations(&[Guarantee::BoundedInfluence]);
+}
+
+#[test]
+fn votes_for_an_uncreated_cutoff_hide_no_skipped_close_after_it() {
+    let mut history = create_skipped_cutoff_close(6075, None);
+    for validator in 0..3 {
+        cast_vote(&mut history, validator, 6150, 6150);
+    }
+    history.commit_block(6300, Deviation::default());
+    let report = history.assert_violations(&[Guarantee::BoundedInfluence]);
+    let expected = format!("skips {},", GENESIS_TIME_MS.add_ms(6150));
+    assert!(report.violations[0].detail.contains(&expected), "{report}");
 }
 
 #[test]
@@ -324,6 +427,59 @@ fn a_faster_quorum_that_forms_during_a_wait_has_its_limit_from_then_on() {
             history.observe(start_ms, 2, Observation::Started);
         });
     }
+}
+
+/// Slows the log syncs of `validators` by 500 ms, and starts an epoch with `stakes` at `change_ms`.
+fn add_stake_change(history: &mut History, validators: &[u16], change_ms: u64, stakes: [u64; 4]) {
+    let fault =
+        SimulatedFault::SlowDisk { validators: create_mask(validators), latency_ns: 500_000_000 };
+    history.inject(1000, FaultEvent::Simulated(fault));
+    let (epoch, stakes) = (dalton_types::Epoch(1), stakes.map(dalton_types::Stake).to_vec());
+    history.observe(change_ms, 0, Observation::EpochStarted { epoch, stakes });
+}
+
+#[test]
+fn stake_change_that_needs_a_later_member_keeps_the_allowance_for_slow_disks() {
+    // Validator 2 starts at 3,500 ms and replaces validator 1 in the quorum, which restarts the limit.
+    for (slow_disks, change_ms, limit_ms) in [(&[0][..], 6000, 4400), (&[], 4000, 2400)] {
+        assert_gap_limit(limit_ms, |history| {
+            history.scenario += "\n[validators]\nstakes = [6, 3, 3, 1]";
+            history.inject(1000, FaultEvent::Kill(create_mask(&[2])));
+            history.observe(3500, 2, Observation::Started);
+            add_stake_change(history, slow_disks, change_ms, [6, 0, 3, 1]);
+        });
+    }
+}
+
+#[test]
+fn slow_disk_extends_the_limit_only_if_a_quorum_needs_it_before_the_deadline() {
+    // With the first stakes, every honest quorum has validator 1.
+    let (needed, not_needed) = ([6, 6, 3, 1], [6, 3, 3, 1]);
+    for (before, after, change_ms, limit_ms) in [
+        (not_needed, needed, 5000, 4000),
+        (needed, not_needed, 5000, 4000),
+        (needed, not_needed, 2000, 2000),
+        (not_needed, [6, 2, 3, 1], 5000, 2000),
+    ] {
+        assert_gap_limit(limit_ms, |history| {
+            history.scenario += &format!("\n[validators]\nstakes = {before:?}");
+            add_stake_change(history, &[1], change_ms, after);
+        });
+    }
+    let mut history = History::new();
+    history.scenario += &format!("\n[validators]\nstakes = {not_needed:?}");
+    add_stake_change(&mut history, &[1], 5101, needed);
+    history.commit_block(5100, Deviation::default());
+    history.assert_violations(&[Guarantee::FairCapacity]);
+}
+
+#[test]
+fn commit_wait_max_ms_includes_the_time_after_the_measured_period() {
+    let mut history = History::new();
+    history.scenario = "duration_s = 2".to_owned();
+    history.commit_block(4500, Deviation::default());
+    let report = history.create_report();
+    assert_eq!((report.max_commit_gap_ms, report.commit_wait_max_ms), (Some(150.0), Some(1500.0)));
 }
 
 #[test]
