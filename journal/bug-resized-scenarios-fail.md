@@ -114,19 +114,19 @@ and `known_issue_false_missing_statements_delay_a_recovery_of_64_validators` run
 none of 20 seeds fails before or after, and the longest recoveries are 1,223 and 1,694 ms. The failure does not occur at that size, so this says little about 64.
 
 `chaos-seed-9200231` has its attack again. With 50 ms blocks, `chaos-successive-fetch-timeouts` now lacks the false cutoff report, which needs a liar to lead at a cutoff.
-That occurred in 8 of seeds 1 to 20 before the [changes to views](bug-hidden-outage-keeps-deadlines.md) and the others of this release, and in 4 after them. **The attack is optional in that one variant.** One of those seeds missed `recovery` before, and none after.
+That occurred in 8 of seeds 1 to 20 before the [changes to views](bug-hidden-outage-keeps-deadlines.md) and the others of this release, and in 4 after them. That variant therefore checks further seeds until the attack occurs. One of those seeds missed `recovery` before, and none after.
 
 ## Three variants outside CI
 
 **`overload-links-large-packets`** failed despite its marks. Its median latency of 5.4 s exceeds the overload of 4.5 s, so the goodput has no figure, and no `[failure_bounds]` could admit that.
-A minimum of 0 now does. The 14,706 certified transactions and that latency are bounded instead, and the first commit's 3.7 s must fail `fair_capacity`, which was intermittent. Seed and limits are unchanged.
+The test now requires that null, for this one figure. The 14,706 certified transactions and that latency are bounded instead, and the first commit's 3.7 s must fail `fair_capacity`, which was intermittent. Seed and limits are unchanged.
 
 **`cutoff-attack-untimely-unsealed-later-readings`** attacked no cutoff. A liar starts with the tactic `delay`, whose later reading ends its view before the block commits. With two liars one leads again, and then backdates.
 Each of 21 leads at most once. The variant now starts with `backdate`, and passes with the same seed and limits.
 
 **`bids-after-pause-on-slow-links`** completed with 64 validators on 88b028aa, in 47 minutes and 14 GB, and failed. Its 750 bids per second and a cutoff every 0.61 s exceed links of 20 Mbit/s.
 Commits paused for 8.8 and 44 s, 2,639 accepted bids were late, a third of the transactions had no certificate, and the validators did not converge. Closes with a quorum were skipped too, and whether the product or the checker is wrong there is not traced.
-The mark bounds neither the 44 s, which are outside the measured period, nor the convergence.
+The 44 s are outside the measured period, so the new figure `commit_wait_max_ms` bounds them. The numbers of blocks and of validators' commits bound the lack of convergence.
 The [fix for full links](bug-full-links-stop-commits.md) holds back only transfers, which may be why; that is not traced, and no fix was attempted.
 The variant is marked with bounds from that one run. `known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits` shows the pauses with 16 validators on 8 Mbit/s.
 **In that smaller case 0.6.0 is worse than 0.5.0.** Seeds 1 to 3 pause for 4.7, 6.0 and 4.5 s instead of 2.7, 4.4 and 2.4 s, and 1,801, 1,142 and 1,052 accepted bids are late instead of 925, 1,036 and 1,462. Release 0.5.0 has not run with 64 validators.

@@ -82,6 +82,12 @@ fn assert_no_burst_seed_violates(guarantee: Guarantee, egress_queue_ms: u32) {
         let report = simulate_burst(7000, egress_queue_ms, seed);
         let is_allowed = report.violations.iter().all(|it| allowed.contains(&it.guarantee));
         assert!(is_allowed, "seed {seed} has another violation: {:?}", report.violations);
+        // The longest known pause is 4 s.
+        let wait_ms = report.commit_wait_max_ms.unwrap();
+        assert!(
+            wait_ms <= 5000.0,
+            "commit_wait_max_ms is {wait_ms} in seed {seed}, which exceeds 5000"
+        );
         assert!(
             !has_violation(&report, guarantee),
             "seed {seed} violates {}",

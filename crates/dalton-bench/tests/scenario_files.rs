@@ -23,7 +23,6 @@ use dalton_bench::report::{AttackFigures, Report};
 use dalton_bench::scenario::Scenario;
 use dalton_bench::simulator::simulate;
 use libtest_mimic::{Arguments, Failed, Trial};
-use serde_json::Value;
 
 use self::common::{check_failures, list_failed_checks};
 use self::scenario_support::{read_resized_scenario, read_scenario};
@@ -57,16 +56,25 @@ const OPTIONAL_ATTACK_NAMES: [&str; 5] = [
     "omitted_bid_count",
     "future_vote_count",
 ];
-/// Tests, each with an attack that occurs in only some of its seeds.
+/// Tests, each with an attack that occurs in only some seeds. They check further seeds until it does.
 const INTERMITTENT_ATTACKS: [(&str, &str); 1] =
     [("short_blocks::chaos-successive-fetch-timeouts", "false_cutoff_report_count")];
+/// An attack that occurs in a fifth of the seeds is missing from all with a probability under 1%.
+const MAX_ATTACK_SEED_COUNT: u64 = 24;
+/// Tests, each with a figure that a known issue leaves without a value. It must be null.
+const NULL_FIGURES: [(&str, &str); 1] =
+    [("resized_slow::overload-links-large-packets", "peak_committed_tx_per_s")];
 
 fn list_scenarios(directory: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.is_file()).collect()
 }
 
-fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), String> {
+fn check_failure_bounds(
+    test_name: &str,
+    scenario: &Scenario,
+    report: &Report,
+) -> Result<(), String> {
     for name in scenario.expected_failures.union(&scenario.intermittent_failures) {
         if scenario.expect.contains_key(name) && !scenario.failure_bounds.contains_key(name) {
             return Err(format!("{name} is a known failure, but not in [failure_bounds]"));
@@ -75,10 +83,11 @@ fn check_failure_bounds(scenario: &Scenario, report: &Report) -> Result<(), Stri
     let figures = serde_json::to_value(report).unwrap();
     for (name, bounds) in &scenario.failure_bounds {
         let range = bounds.min.unwrap_or(f64::MIN)..=bounds.max.unwrap_or(f64::MAX);
-        let has_allowed_null =
-            figures.get(name).is_some_and(Value::is_null) && bounds.min == Some(0.0);
-        if !has_allowed_null && !figures[name].as_f64().is_some_and(|value| range.contains(&value))
-        {
+        if NULL_FIGURES.contains(&(test_name, name)) {
+            if !figures[name].is_null() {
+                return Err(format!("{name} is {}; update NULL_FIGURES", figures[name]));
+            }
+        } else if !figures[name].as_f64().is_some_and(|value| range.contains(&value)) {
             return Err(format!("{name} is {}; [failure_bounds] has {bounds:?}", figures[name]));
         }
     }
@@ -117,9 +126,39 @@ fn check_scenario(test_name: &str, original: &Scenario, scenario: &Scenario) -> 
     if scenario != original {
         check_faults_occurred(test_name, &simulate_scenario(original)?, &report)?;
     }
-    check_failure_bounds(scenario, &report).map_err(|error| format!("{error}\n{report}"))?;
-    let intermittent = &list_failed_checks(&report) & &scenario.intermittent_failures;
-    Ok(check_failures(&[report], &(&scenario.expected_failures | &intermittent))?)
+    check_report(test_name, scenario, &report)?;
+    match INTERMITTENT_ATTACKS.iter().find(|(name, _)| *name == test_name) {
+        Some((_, attack_name)) => {
+            check_seeds_until_attack(test_name, scenario, report, attack_name)
+        }
+        None => Ok(()),
+    }
+}
+
+fn check_report(test_name: &str, scenario: &Scenario, report: &Report) -> Result<(), Failed> {
+    check_failure_bounds(test_name, scenario, report)
+        .map_err(|error| format!("{error}\n{report}"))?;
+    let intermittent = &list_failed_checks(report) & &scenario.intermittent_failures;
+    let expected = &scenario.expected_failures | &intermittent;
+    Ok(check_failures(std::slice::from_ref(report), &expected)?)
+}
+
+/// `report` is that of the scenario's own seed.
+fn check_seeds_until_attack(
+    test_name: &str,
+    scenario: &Scenario,
+    mut report: Report,
+    attack_name: &str,
+) -> Result<(), Failed> {
+    while serde_json::to_value(&report.attacks)?[attack_name].is_null() {
+        let seed = report.seed + 1;
+        if seed == scenario.seed + MAX_ATTACK_SEED_COUNT {
+            return Err(format!("{attack_name} is 0 in {MAX_ATTACK_SEED_COUNT} seeds").into());
+        }
+        report = simulate_scenario(&Scenario { seed, ..scenario.clone() })?;
+        check_report(test_name, scenario, &report)?;
+    }
+    Ok(())
 }
 
 fn create_trial(group: &str, path: PathBuf, read_file: fn(&Path) -> Scenario) -> Trial {
