@@ -106,16 +106,23 @@ impl Validators {
             !page.is_last && page.entries.is_empty() && span_ms < MIN_EMPTY_PAGE_SPAN_MS
         };
         // Honest archives of release 0.5.0 send short pages, and hold no block of rules version 5.
-        let accepts_short_pages = answers.iter().any(|(answer, _)| is_short(answer))
-            && (self.find_newest_archived_block(endpoints).await)
-                .is_some_and(|block| block.time_votes.rules_version < RulesVersion::V5);
+        let newest_block = match answers.iter().any(|(answer, _)| is_short(answer)) {
+            true => self.find_newest_archived_block(endpoints).await,
+            false => None,
+        };
+        let accepts_short_pages = (newest_block.as_ref())
+            .is_some_and(|block| block.time_votes.rules_version < RulesVersion::V5);
         let (mut merger, mut page_ends) = (EntryMerger::new(account), Vec::new());
         let (mut has_failure, mut error) = (false, LookupError::NotRetained);
         for (endpoint, (answer, request_duration)) in endpoints.iter().zip(answers) {
             match answer {
                 _ if is_short(&answer) && !accepts_short_pages => {
                     self.record_archive_failure(endpoint, "the page is empty and too short");
-                    self.stalls.record_failure_after(endpoint, request_duration);
+                    // Its sender can have delayed the newest block instead. Without one, it may be honest.
+                    match newest_block {
+                        Some(_) => self.stalls.record_stall(endpoint),
+                        None => self.stalls.record_failure_after(endpoint, request_duration),
+                    }
                     has_failure = true;
                 }
                 ArchiveAnswer::Verified(mut page) => {

@@ -35,8 +35,12 @@ impl Stalls {
     /// As [`Self::record_failure`], for a reply that took `request_duration` and was rejected later.
     pub fn record_failure_after(&self, endpoint: &Endpoint, request_duration: Duration) {
         if request_duration > STALL_DURATION {
-            self.lock_times().insert(endpoint.address.clone(), Instant::now());
+            self.record_stall(endpoint);
         }
+    }
+
+    pub fn record_stall(&self, endpoint: &Endpoint) {
+        self.lock_times().insert(endpoint.address.clone(), Instant::now());
     }
 
     /// Over HTTP, one timeout covers the name lookup, proxies and all handshakes. Only a node that has

@@ -3,7 +3,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use dalton_client::protocol::{
-    ARCHIVE_INDEX, Block, QueryError, Reply, Statement, StatementCursor, StatementPage,
+    ARCHIVE_INDEX, Block, QueryError, Reply, Statement, StatementCursor, StatementEntry,
+    StatementPage,
 };
 use dalton_client::*;
 use dalton_types::testing::INITIAL_BALANCE_CENTS;
@@ -390,25 +391,25 @@ async fn a_short_empty_page_is_accepted_only_before_rules_version_5() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_archive_is_skipped_after_a_slow_short_page() {
-    let mut cluster = Cluster::start(&[1; 4]).await;
-    cluster.ledger.commit_empty_blocks(1);
+/// Returns how often two lookups ask an archive that sends `faulty_page` after `delay`.
+async fn count_page_requests(
+    mut cluster: Cluster,
+    faulty_page: StatementPage,
+    delay: Duration,
+) -> usize {
     let end_ms = START_TIME_MS.add_ms(3_600_000);
+    let honest_page = StatementPage { entries: Vec::new(), next: end_ms.into(), is_last: false };
     let mut request_counts = Vec::new();
     cluster.config.endpoints.clear();
-    // A stall is a failure after more than 2 s.
-    for (next_ms, delay_ms) in [(end_ms, 0), (START_TIME_MS.add_ms(100), 2_500)] {
+    for (page, delay) in [(honest_page, Duration::ZERO), (faulty_page, delay)] {
         let (archive, address) = Mock::start(cluster.ledger.clone(), ARCHIVE_INDEX).await;
         let request_count = Arc::new(AtomicUsize::new(0));
         request_counts.push(request_count.clone());
         archive.set_fault(Fault::rewrite_replies(move |_, reply| {
             if matches!(reply, Reply::Failed(QueryError::NotRetained)) {
                 request_count.fetch_add(1, Ordering::Relaxed);
-                tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(delay_ms)));
-                let page =
-                    StatementPage { entries: Vec::new(), next: next_ms.into(), is_last: false };
-                *reply = Reply::AccountStatement(page);
+                tokio::task::block_in_place(|| std::thread::sleep(delay));
+                *reply = Reply::AccountStatement(page.clone());
             }
         }));
         cluster.config.archive_addresses.push(address);
@@ -418,5 +419,31 @@ async fn an_archive_is_skipped_after_a_slow_short_page() {
         let page = client.get_statement_page(PublicKey::ZERO, START_TIME_MS.into(), end_ms).await;
         assert_eq!(page.unwrap().next, end_ms.into());
     }
-    assert_eq!(request_counts[1].load(Ordering::Relaxed), 1, "the slow archive was queried again");
+    request_counts[1].load(Ordering::Relaxed)
+}
+
+/// A stall is a failure after more than 2 s.
+const STALL_DELAY: Duration = Duration::from_millis(2_500);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_is_skipped_after_a_short_page() {
+    for delay in [STALL_DELAY, Duration::ZERO] {
+        let cluster = Cluster::start(&[1; 4]).await;
+        cluster.ledger.commit_empty_blocks(1);
+        let next = START_TIME_MS.add_ms(100).into();
+        let page = StatementPage { entries: Vec::new(), next, is_last: false };
+        assert_eq!(count_page_requests(cluster, page, delay).await, 1, "delay={delay:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_is_skipped_after_a_slow_invalid_page() {
+    let cluster = Cluster::start(&[1; 4]).await;
+    let transfer = cluster.sign_transfer(10_000);
+    cluster.ledger.commit_block(std::slice::from_ref(&transfer));
+    // The entry concerns another account than the requested one.
+    let committed = cluster.ledger.find_transaction(transfer.get_id()).unwrap();
+    let entries = vec![StatementEntry::Transaction(Box::new(committed))];
+    let page = StatementPage { entries, next: START_TIME_MS.add_ms(60_000).into(), is_last: false };
+    assert_eq!(count_page_requests(cluster, page, STALL_DELAY).await, 1);
 }
