@@ -126,6 +126,7 @@ impl Archive {
             scrubber
                 .handle_damage(self.list_tail_damage().await?, self.repair_tail(&sources))
                 .await;
+            scrubber.copy_unstored_updates().await?;
         }
         Ok(scrubber.summary)
     }
@@ -182,6 +183,21 @@ impl<F: FnMut(ScrubEvent)> Scrubber<'_, F> {
             let mut errors = Vec::new();
             collect_damage(&mut errors, archive.read_window(number).await)?;
             self.handle_damage(errors, archive.repair_window(number, &sources)).await;
+        }
+        Ok(())
+    }
+
+    /// A chain recovery needs the block of every stored proof.
+    async fn copy_unstored_updates(&mut self) -> Result<()> {
+        if !self.sources.is_empty()
+            && self.summary.damaged_count == 0
+            && let Some(damage) = self.archive.find_unstored_update().await?
+        {
+            self.archive.repair_tail(&self.sources).await?;
+            if self.archive.find_unstored_update().await?.is_none() {
+                self.summary.repaired_count += 1;
+                (self.handle_event)(ScrubEvent::Repaired(damage));
+            }
         }
         Ok(())
     }

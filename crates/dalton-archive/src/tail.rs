@@ -17,8 +17,8 @@ use tokio::sync::Mutex;
 
 use crate::block_check::{check_parent, verify_votes};
 use crate::layout::{
-    DISCARDED_PREFIX, SEGMENT_PREFIXES, TAIL_PREFIX, get_discarded_path, get_segment_prefix,
-    get_tail_path, has_segment_digest, parse_tail_path, parse_window_number,
+    DISCARDED_PREFIX, SEGMENT_PREFIXES, TAIL_PREFIX, get_configuration_path, get_discarded_path,
+    get_segment_prefix, get_tail_path, has_segment_digest, parse_tail_path, parse_window_number,
 };
 use crate::lookup::create_block_error;
 use crate::repair::SourceReader;
@@ -106,7 +106,50 @@ impl Archive {
             }
         }
         tail.link_headers();
+        // Without the next proof, intact blocks of its configuration fail their verification.
+        if let Some(number) = self.find_missing_proof(tail.get_last_header())
+            && tail.errors.iter().any(ArchiveError::is_damage)
+        {
+            let height = tail.get_last_header().height;
+            let detail = format!("the blocks after {height} need it, but it is missing or invalid");
+            tail.errors.retain(|error| !matches!(error, ArchiveError::Damaged { .. }));
+            tail.errors.push(ArchiveError::from_damage(&get_configuration_path(number), detail));
+        }
         Ok(tail)
+    }
+
+    /// Returns the number of the configuration after `header`, if the store lacks only its proof.
+    fn find_missing_proof(&self, header: &BlockHeader) -> Option<u64> {
+        let configurations = self.get_configurations();
+        let latest = configurations.get_latest();
+        (header.configuration_hash == latest.configuration_hash
+            && header.next_configuration_hash != latest.configuration_hash)
+            .then_some(latest.configuration_number + 1)
+    }
+
+    /// Returns whether it has stored the proof of [`Self::find_missing_proof`] from one of `sources`.
+    async fn copy_missing_proof(&self, header: &BlockHeader, sources: &[Archive]) -> Result<bool> {
+        let Some(number) = self.find_missing_proof(header) else { return Ok(false) };
+        let proof = sources.iter().find_map(|source| {
+            let proof = source.get_configurations().get_proofs().get(number as usize - 1).cloned();
+            proof.filter(|proof| proof.block.header == *header)
+        });
+        self.store_configurations(proof.as_slice()).await.map(|()| proof.is_some())
+    }
+
+    /// Describes the blocks that the store lacks below its newest proof. That need not be damage:
+    /// release 0.5.0 stores a proof before its block.
+    pub(crate) async fn find_unstored_update(&self) -> Result<Option<ArchiveError>> {
+        let configurations = self.get_configurations();
+        let Some(proof) = configurations.get_proofs().last() else { return Ok(None) };
+        let height = proof.block.header.height;
+        if height <= self.get_end().last_height
+            || height <= self.read_tail().await?.get_last_header().height
+        {
+            return Ok(None);
+        }
+        let path = get_configuration_path(proof.configuration.number);
+        Ok(Some(ArchiveError::from_damage(&path, format!("no object holds its block {height}"))))
     }
 
     async fn list_tail_objects(&self, parent: &BlockHeader) -> Result<BTreeSet<Path>> {
@@ -190,8 +233,13 @@ impl Archive {
     /// Deletes the damaged objects only if those tails reach every height that an object shows.
     pub(crate) async fn repair_tail(&self, sources: &[Archive]) -> Result<()> {
         let mut tails = vec![self.read_tail().await?];
+        while self.copy_missing_proof(tails[0].get_last_header(), sources).await? {
+            tails[0] = self.read_tail().await?;
+        }
         let (mut last_header, paths) = (tails[0].parent.clone(), &tails[0].paths);
-        let last_window = paths.iter().filter_map(find_window).max().unwrap_or(0);
+        let update_window = (self.get_configurations().get_proofs().last())
+            .map_or(0, |proof| self.get_window_number(proof.block.header.time_ms));
+        let last_window = paths.iter().filter_map(find_window).fold(update_window, u64::max);
         let mut readers = Vec::new();
         for source in sources {
             tails.push(source.read_tail().await?);
@@ -222,6 +270,7 @@ impl Archive {
             }
             let Some(block) = child else { break };
             last_header = block.record.header.clone();
+            self.copy_missing_proof(&last_header, sources).await?;
             let (height, source) = (last_header.height, BlockError::Oversized);
             let frame = run_blocking(move || encode_block(&block)).await;
             bytes.extend(frame.ok_or(ArchiveError::InvalidBlock { height, source })?);

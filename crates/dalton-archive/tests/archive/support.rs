@@ -101,7 +101,7 @@ impl History {
         self.add_block(offset_ms, &(0..count).map(sign_transfer).collect::<Vec<_>>());
     }
 
-    fn add_configuration_update(&mut self, offset_ms: u64) {
+    pub fn add_configuration_update(&mut self, offset_ms: u64) {
         let (chain, expiry_ms) = (&self.builder.chain, GENESIS_TIME_MS.add_ms(offset_ms + 1000));
         let changes = vec![ConfigurationChange::SetBatchQuota { batch_quota_bytes: 1 << 20 }];
         let configuration_hash = chain.context.configuration_hash;

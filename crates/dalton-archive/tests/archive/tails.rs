@@ -123,6 +123,90 @@ async fn a_finished_window_is_repaired_from_the_open_window_of_a_copy() {
 }
 
 #[tokio::test]
+async fn a_repair_takes_no_block_just_below_a_recovery_from_the_open_window_of_a_copy() {
+    let (mut history, source) = (create_history(), TestStore::new());
+    write_open_window(&history, &source).await;
+    history.add_transfers(3 * WINDOW_MS, 1);
+    let (chain, last_header) = (&history.builder.chain, &history.builder.last_header);
+    // The lost segment holds heights 2 to 7.
+    let max_distance = MAX_APPROVED_ANCESTOR_COUNT as u64;
+    for (recovery_height, expected_count) in [(7 + max_distance, 0), (8 + max_distance, 1)] {
+        let configuration = Configuration { number: 1, ..chain.context.get_configuration() };
+        let header = BlockHeader {
+            height: Height(recovery_height),
+            next_configuration_hash: configuration.get_hash(),
+            ends_epoch: true,
+            ..last_header.clone()
+        };
+        let signers = chain.context.validators.iter_indexes();
+        let votes = Arc::new(chain.sign_quorum(Phase::Commit, &header, View::RECOVERY, signers));
+        let block = CertifiedHeader { header, proof: CommitProof { descendants: vec![], votes } };
+        let store = TestStore::new();
+        let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
+        archive.store_configurations(&[ConfigurationProof { block, configuration }]).await.unwrap();
+        store.set_object(&store.list_paths("segments").await[1], None).await;
+        let (archive, sources) =
+            (history.open_archive(&store).await, vec![history.open_archive(&source).await]);
+        let (summary, errors) = run_scrub(&archive, sources).await;
+        assert_eq!(summary.repaired_count, expected_count, "{recovery_height}: {errors:?}");
+    }
+}
+
+/// Returns a history whose open window has an update at height 3, and two stores of it.
+async fn write_open_update() -> (History, TestStore, TestStore) {
+    let (mut history, stores) = (History::new(), [TestStore::new(), TestStore::new()]);
+    history.add_transfers(1000, 1);
+    history.add_transfers(2 * WINDOW_MS, 1);
+    history.add_configuration_update(2 * WINDOW_MS + 1000);
+    (2..6).for_each(|index| history.add_transfers(2 * WINDOW_MS + 1000 * index, 2));
+    for store in &stores {
+        write_open_window(&history, store).await;
+    }
+    let [store, source] = stores;
+    (history, store, source)
+}
+
+#[tokio::test]
+async fn a_lost_proof_of_the_open_window_is_named_and_repaired() {
+    let (history, store, source) = write_open_update().await;
+    let path = store.list_paths("configurations").await.remove(0);
+    store.set_object(&path, None).await;
+    let archive = history.open_archive(&store).await;
+    let (_, errors) = run_scrub(&archive, Vec::new()).await;
+    assert!(errors.len() == 1 && errors[0].contains(path.as_ref()), "{errors:?}");
+    let (summary, errors) = run_scrub(&archive, vec![history.open_archive(&source).await]).await;
+    assert_eq!((summary.repaired_count, errors), (1, Vec::new()));
+    assert_eq!(read_tail(&history, &store).await, (7, Vec::new()));
+}
+
+async fn delete_open_window(store: &TestStore) {
+    let (segments, tails) = (store.list_paths("segments").await, store.list_paths("tails").await);
+    for path in segments[1..].iter().chain(&tails) {
+        store.set_object(path, None).await;
+    }
+}
+
+#[tokio::test]
+async fn a_lost_block_of_a_stored_proof_is_repaired() {
+    let (history, store, source) = write_open_update().await;
+    delete_open_window(&store).await;
+    let archive = history.open_archive(&store).await;
+    assert_eq!(run_scrub(&archive, vec![archive.clone()]).await.0.repaired_count, 0);
+    let (summary, errors) = run_scrub(&archive, vec![history.open_archive(&source).await]).await;
+    assert_eq!((summary.repaired_count, errors), (1, Vec::new()));
+    assert_eq!(read_tail(&history, &store).await, (7, Vec::new()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the scrub has reported no damage")]
+async fn known_issue_a_lost_block_of_a_stored_proof_is_not_reported() {
+    let (history, store, _) = write_open_update().await;
+    delete_open_window(&store).await;
+    let (_, errors) = run_scrub(&history.open_archive(&store).await, Vec::new()).await;
+    assert!(!errors.is_empty(), "the scrub has reported no damage");
+}
+
+#[tokio::test]
 async fn a_writer_replaces_its_damaged_tail() {
     let (history, store) = (create_history(), TestStore::new());
     let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
