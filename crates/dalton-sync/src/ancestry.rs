@@ -139,7 +139,8 @@ fn get_start_height(chain: &ConfigurationChain, number: u64) -> Height {
     start.map_or(Height(0), |start| start.block.header.height)
 }
 
-fn ends_ancestry(chain: &ConfigurationChain, number: u64, block: &CertifiedHeader) -> bool {
+/// Returns whether `block` is the lowest of the ancestry of the recovery that ends configuration `number`.
+pub fn ends_ancestry(chain: &ConfigurationChain, number: u64, block: &CertifiedHeader) -> bool {
     !block.proof.votes.target.view.is_recovery()
         || block.header.height <= get_start_height(chain, number).add_blocks(1)
 }

@@ -20,6 +20,7 @@ mod snapshot;
 mod sources;
 mod synchronizer;
 
+pub use ancestry::ends_ancestry;
 pub use host::{Host, Progress};
 pub use message::{MAX_CONFIGURATIONS_PER_MESSAGE, SnapshotOffer, SyncMessage, SyncRequest};
 pub use synchronizer::Synchronizer;

@@ -2,10 +2,11 @@
 
 use std::sync::mpsc;
 
-use dalton_archive::{Archive, ArchiveError, ArchivedSnapshot, Store, Tail};
+use dalton_archive::{Archive, ArchiveError, ArchivedSnapshot, Store, Tail, ignore_damage};
 use dalton_client::files;
-use dalton_storage::{Storage, StorageEvent};
-use dalton_types::{Height, SNAPSHOT_DISTANCE_BLOCKS};
+use dalton_storage::{Storage, StorageEvent, write_ancestry};
+use dalton_sync::ends_ancestry;
+use dalton_types::{CertifiedHeader, ConfigurationChain, Height, SNAPSHOT_DISTANCE_BLOCKS};
 use futures_util::TryStreamExt;
 
 use crate::node::Credentials;
@@ -80,6 +81,13 @@ pub async fn restore_validator(
     for proof in proofs {
         storage.store_configuration_proof(proof)?;
     }
+    // Validators fetch no block that they would prune, so they could not derive an older ancestry.
+    for (number, _) in (0..).zip(stored).filter(|(_, proof)| proof.is_recovery()) {
+        if let Some(ancestry) = ignore_damage(read_ancestry(&configurations, number, &tail).await)?
+        {
+            write_ancestry(&config.data_directory, number, &ancestry)?;
+        }
+    }
     if first_height <= end_height {
         let mut blocks = archive.stream_blocks(first_height).await?;
         while let Some(block) = blocks.try_next().await?
@@ -105,6 +113,25 @@ pub async fn restore_validator(
         snapshots.write_snapshot(height, |writer| writer.write_all(&snapshot.bytes))?;
     }
     Ok(RestoredRange { snapshot_height, last_height, unstored_update_heights, errors })
+}
+
+/// Returns the ancestry of the recovery that ends configuration `number`.
+async fn read_ancestry(
+    configurations: &ConfigurationChain,
+    number: u64,
+    tail: &Tail,
+) -> Result<Vec<CertifiedHeader>, ArchiveError> {
+    let (mut child, mut ancestry) =
+        (configurations.get_proofs()[number as usize].block.clone(), Vec::new());
+    while !ends_ancestry(configurations, number, &child) {
+        let block = tail.read_block(child.header.height.subtract_blocks(1)).await?;
+        child = CertifiedHeader {
+            header: block.record.header.clone(),
+            proof: block.record.proof.clone(),
+        };
+        ancestry.push(child.clone());
+    }
+    Ok(ancestry)
 }
 
 /// Returns the newest snapshot that matches its certifying header, which can be in `tail`.
