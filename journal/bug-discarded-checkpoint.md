@@ -27,15 +27,61 @@ The first test expected status 5 from the transfer, and failed once in 10 runs w
 
 **Cost.** `archive verify` too reports a discarded checkpoint only at its timeout. A node that serves an invalid proof is asked once more.
 
-## Open
+## New clients and archives took the discarded update
 
 The same tester found that a validator with the discarded update serves its proof for 5 to 7 s after each start, until it exits. 9 of 40 new clients stored it, and then failed with the message above.
-`known_issue_a_new_client_stores_the_discarded_update_of_one_validator` shows it. No fix was attempted. There are two to try:
-a client could store a proof only once a recent block has verified under it, or the validator could record why it exited, and refuse later starts. The second does not cover the first start, or a liar.
+A third found that an archive stored the discarded branch of a validator that was cut off from its peers, in 6 of 17 runs.
 
-A third tester found two more cases on processes. No fix was attempted.
+**Cause.** A client took the first valid proof of any one node. An archive also took that node's blocks before it had asked anybody for the recovery's proof.
 
-- An archive that restarts after the recovery stored the discarded branch of a validator that was cut off from its peers, in 6 of 17 runs. Without a checkpoint, `archive verify` called that store valid.
-  The archive later exited, and asked for an empty store. Probably it takes blocks from whichever validator answers first. It has no test.
-- While no validator answers, a forged proof still blocks a repair: `known_issue_a_stored_recovery_blames_the_checkpoint_while_no_validator_answers`. Only the validators can show which side is right,
-  and a repair on the checkpoint's word could overwrite a true recovery. The error now says that the store can be forged.
+**Fix.** Before a client uses new proofs, it asks the members of the resulting set for theirs (`proof_comparison.rs`).
+
+| Answers | The client |
+| --- | --- |
+| More than `f` stake holds one valid recovery in place of a proof | Follows and stores the recovery |
+| The validators that have not agreed hold at most `f` stake. One that lacks the proof agrees | Uses and stores the proofs |
+| All requests have ended, more than `f` stake agrees, and nobody has shown a recovery | The same |
+| Anything else | Uses them, and stores nothing |
+
+An archive also fetches the validators' proofs before it opens a stream of blocks. With the recovery's proof, it rejects the old configuration's blocks from that height on.
+
+**Rejected.**
+
+- Storing a proof once a recent block verifies under it. The discarded branch can be higher than the recovered chain, and a liar can serve its last block.
+- A validator that serves nothing until it hears its peers. A halted chain must stay readable, and it does not cover a liar.
+- Preferring any one validator's recovery. A liar with retired keys would then win against every new client, where it now must win a race.
+
+**Tests.** `a_client_checks_the_proof_of_one_validator_against_the_others`, `a_new_client_does_not_store_the_discarded_update_of_one_validator` and `a_new_archive_does_not_store_the_discarded_update_of_one_validator`.
+The archive draws its source at random, so the last starts it 12 times, and failed in 4 of 5 runs without the fix. The testers' scripts now give 0 of 40 clients, and 0 of 3 archives.
+
+**Cost.** Per change that it learns, a client opens one more connection to each validator, and waits for a quorum's answers. An archive does so every 30 s, and at each retry.
+If more than `f` stake does not answer and one of those validators hangs, that takes the 3 s of a handshake's timeout, or up to 5 s more for a reply.
+
+## A liar could make a repair overwrite a recovery
+
+**Found by** an independent model tester, by reading. It was a regression of the second fix in the table above.
+With a discarded checkpoint, `archive verify --repair-from` a copy of the discarded branch replaced the store's intact proof of the recovery, in 3 of 3 runs.
+
+**Cause.** One recent block counted as the validators' confirmation. Recent means only as high as their statuses, and the discarded branch can be higher.
+The first attempts to reproduce it failed, because an honest validator refuses the query for its newest block while it does not commit. It takes a liar.
+
+**Fix.** A quorum must hold the checkpoint's newest proof. More than `f` stake is not enough, because validators that took no part and liars can add up to that. They need not be committing.
+
+**Tests.** `a_lying_validator_cannot_make_a_repair_overwrite_a_recovery` and `only_a_quorum_confirms_a_checkpoint`.
+
+## A forged proof blocked a repair while no validator answered
+
+The third tester replaced one proof of a store by a recovery that retired keys had signed, and stopped the validators. `archive verify` blamed the checkpoint.
+
+**Fix.** If the store's last window is of a configuration that only the checkpoint proves, the store contradicts its own proof, which then counts as damage. It holds no window of a recovered chain that a repair could overwrite.
+
+**Test.** `a_forged_recovery_proof_before_blocks_of_the_checkpoint_is_repaired_without_validators`.
+
+## Open
+
+In both remaining cases, two histories that require opposite actions give the program the same input.
+
+- **Validators with at most `f` stake besides the holder answer.** Either a recovery has discarded the holder's branch, or the chain has halted and the holder has the only copy of its last blocks, which an archive must store.
+  So an archive stores them, and a client uses the update until it exits: `known_issue_an_archive_that_reaches_only_a_stale_validator_stores_its_update`.
+- **No quorum answers, and the store has no window of the checkpoint's configuration.** Either retired keys have forged the store's recovery, or it is true and has discarded the checkpoint.
+  `known_issue_a_stored_recovery_blames_the_checkpoint_while_no_validator_answers` and `commands_name_a_checkpoint_that_a_recovery_has_discarded` build the same store and checkpoint, and differ only in which validators run.

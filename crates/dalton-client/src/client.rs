@@ -69,6 +69,7 @@ impl Client {
     pub fn new(context: Arc<ChainContext>, config: ClientConfig) -> Result<Self, ConfigError> {
         config.check(&context)?;
         let validators = Arc::new(Validators::new(context, &config));
+        validators.configurations.set_witnesses(&validators);
         let tracker = Arc::new(Tracker::new(validators.clone()));
         let clock = Arc::new(ClusterClock::default());
         let mut tasks = JoinSet::new();

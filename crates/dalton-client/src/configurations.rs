@@ -1,18 +1,21 @@
-//! Following changes of the validator set. A proof needs no trust in the validator that serves it.
+//! Following changes of the validator set. A proof needs no trust in the validator that serves it,
+//! but does not show whether a chain recovery has discarded it.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use dalton_types::{
     CertificateError, ChainContext, ConfigurationChain, ConfigurationProof, ValidatorIndex,
 };
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::connection::{Connection, ConnectionError, Transport};
+use crate::proof_comparison::Comparison;
 use crate::protocol::{MAX_PROOFS_PER_REPLY, Query, Reply, Request, Response, encode_frame};
+use crate::validators::Validators;
 use crate::verifier::{VerifyError, require_condition};
 use crate::{CheckpointStore, Endpoint};
 
@@ -42,6 +45,10 @@ pub struct SharedConfigurations {
     store: Option<Arc<CheckpointStore>>,
     /// The first result of [`describe_discarded_proof`] for a node's proofs.
     conflict: Arc<OnceLock<String>>,
+    /// The validators against which a client compares fetched proofs.
+    witnesses: Arc<OnceLock<Weak<Validators>>>,
+    /// How many proofs need no further comparison. It is locked during one.
+    compared_count: Arc<Mutex<usize>>,
 }
 
 impl SharedConfigurations {
@@ -55,10 +62,20 @@ impl SharedConfigurations {
         store: Option<CheckpointStore>,
     ) -> Self {
         let chain = watch::Sender::new(Arc::new(ConfigurationChain::new(genesis_context.clone())));
-        let configurations = Self { chain, store: store.map(Arc::new), conflict: Arc::default() };
+        let configurations = Self {
+            chain,
+            store: store.map(Arc::new),
+            conflict: Arc::default(),
+            witnesses: Arc::default(),
+            compared_count: Arc::new(Mutex::new(genesis_context.get_checkpoint_proofs().len())),
+        };
         let result = configurations.append_proofs(genesis_context.get_checkpoint_proofs());
         result.expect("a checkpoint is consistent with itself");
         configurations
+    }
+
+    pub(crate) fn set_witnesses(&self, validators: &Arc<Validators>) {
+        self.witnesses.get_or_init(|| Arc::downgrade(validators));
     }
 
     pub fn get_chain(&self) -> Arc<ConfigurationChain> {
@@ -71,21 +88,68 @@ impl SharedConfigurations {
 
     /// As [`ConfigurationChain::append_proofs`]. Readers do not wait for the verification.
     pub fn append_proofs(&self, proofs: &[ConfigurationProof]) -> Result<(), CertificateError> {
+        let (extended, result) = self.extend_chain(proofs);
+        if let Some(extended) = extended {
+            self.save_chain(&extended);
+            self.publish_chain(extended);
+        }
+        result
+    }
+
+    /// Returns a copy of the chain with the valid ones of `proofs`, if it lacks any of those.
+    fn extend_chain(
+        &self,
+        proofs: &[ConfigurationProof],
+    ) -> (Option<ConfigurationChain>, Result<(), CertificateError>) {
         let mut extended = ConfigurationChain::clone(&self.get_chain());
         let known_count = extended.get_proofs().len();
         let result = extended.append_proofs(proofs);
-        let (chain_id, new_proofs) =
-            (extended.get_latest().chain_id, &extended.get_proofs()[known_count..]);
+        ((extended.get_proofs().len() > known_count).then_some(extended), result)
+    }
+
+    fn save_chain(&self, chain: &ConfigurationChain) {
+        let (chain_id, proofs) = (chain.get_latest().chain_id, chain.get_proofs());
         // A read-only home directory must not stop a bid.
-        if let Some(Err(error)) = self.store.as_ref().map(|it| it.save_proofs(chain_id, new_proofs))
-        {
+        if let Some(Err(error)) = self.store.as_ref().map(|it| it.save_proofs(chain_id, proofs)) {
             tracing::warn!(%error, "cannot keep the newest checkpoint");
         }
+    }
+
+    fn publish_chain(&self, extended: ConfigurationChain) {
         self.chain.send_if_modified(|chain| {
             let is_longer = extended.get_proofs().len() > chain.get_proofs().len();
             is_longer.then(|| *chain = Arc::new(extended)).is_some()
         });
-        result
+    }
+
+    /// As [`Self::append_proofs`], for the `proofs` of one node. A client first compares them with
+    /// those of the validators.
+    async fn append_fetched_proofs(
+        &self,
+        proofs: &[ConfigurationProof],
+    ) -> Result<(), ConnectionError> {
+        let witnesses = self.witnesses.get().and_then(Weak::upgrade);
+        let Some(witnesses) = witnesses.filter(|_| !proofs.is_empty()) else {
+            return Ok(self.append_proofs(proofs).map_err(VerifyError::from)?);
+        };
+        let (configurations, proofs) = (self.clone(), proofs.to_vec());
+        // A caller that is suspended or cancelled must neither hold the lock nor lose the result.
+        let task = tokio::spawn(async move {
+            let mut compared_count = configurations.compared_count.lock().await;
+            let (extended, result) = configurations.extend_chain(&proofs);
+            let Some(extended) = extended else { return result };
+            match witnesses.compare_proofs(&extended, *compared_count).await {
+                Comparison::Discarded(recovery) => return configurations.append_proofs(&recovery),
+                Comparison::Unopposed => {
+                    *compared_count = extended.get_proofs().len();
+                    configurations.save_chain(&extended);
+                }
+                Comparison::Inconclusive => {}
+            }
+            configurations.publish_chain(extended);
+            result
+        });
+        Ok(task.await.map_err(std::io::Error::other)?.map_err(VerifyError::from)?)
     }
 
     /// Asks all of `endpoints` at once for newer proofs, and returns a description of each failure.
@@ -184,14 +248,9 @@ impl SharedConfigurations {
         let after_number = chain.get_proofs().len().saturating_sub(MAX_PROOFS_PER_REPLY) as u64;
         let mut connection =
             Connection::open(chain.get_latest().chain_id, endpoint, transport).await?;
-        if let Some(Reply::Configurations(mut proofs)) =
-            exchange_query(&mut connection, Query::Configurations { after_number }).await?
-        {
-            proofs.truncate(MAX_PROOFS_PER_REPLY);
-            if let Some(message) = describe_discarded_proof(&chain, &proofs, self.store.as_deref())
-            {
-                self.conflict.get_or_init(|| message);
-            }
+        let proofs = request_proofs(&mut connection, after_number).await?;
+        if let Some(message) = describe_discarded_proof(&chain, &proofs, self.store.as_deref()) {
+            self.conflict.get_or_init(|| message);
         }
         Ok(())
     }
@@ -206,13 +265,8 @@ impl SharedConfigurations {
         let mut connection = Connection::open(chain_id, endpoint, transport).await?;
         loop {
             let after_number = self.get_latest().configuration_number;
-            let query = Query::Configurations { after_number };
-            let Some(Reply::Configurations(proofs)) =
-                exchange_query(&mut connection, query).await?
-            else {
-                return Err(VerifyError::Response("the reply holds no configuration proofs").into());
-            };
-            self.append_proofs(&proofs).map_err(VerifyError::from)?;
+            let proofs = request_proofs(&mut connection, after_number).await?;
+            self.append_fetched_proofs(&proofs).await?;
             if proofs.len() < MAX_PROOFS_PER_REPLY {
                 return Ok(());
             }
@@ -220,6 +274,19 @@ impl SharedConfigurations {
             require_condition(has_advanced, "the configuration proofs are not the requested ones")?;
         }
     }
+}
+
+/// Returns the node's first proofs after configuration `after_number`, unverified.
+pub(crate) async fn request_proofs(
+    connection: &mut Connection,
+    after_number: u64,
+) -> Result<Vec<ConfigurationProof>, ConnectionError> {
+    let reply = exchange_query(connection, Query::Configurations { after_number }).await?;
+    let Some(Reply::Configurations(mut proofs)) = reply else {
+        return Err(VerifyError::Response("the reply holds no configuration proofs").into());
+    };
+    proofs.truncate(MAX_PROOFS_PER_REPLY);
+    Ok(proofs)
 }
 
 /// Returns `None` if the response is no reply. `connection` must have no other request.

@@ -38,6 +38,7 @@ mod outcome;
 pub mod pkcs11;
 pub mod prepared;
 mod probe;
+mod proof_comparison;
 mod resolver;
 mod scan;
 mod stale_connection;

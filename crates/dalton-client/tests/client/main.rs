@@ -1,6 +1,7 @@
 //! The client against mock validators on loopback, honest and faulty.
 
 mod auctions;
+mod configurations;
 mod files;
 mod lookups;
 mod mock;

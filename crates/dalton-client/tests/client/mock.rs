@@ -98,15 +98,24 @@ impl Ledger {
 
     /// As [`Self::retire_configuration`], with `configuration` as the successor.
     pub fn publish_configuration(&self, configuration: Configuration) {
+        self.proofs.lock().unwrap().push(self.create_proof(configuration, View(1)));
+    }
+
+    /// Returns a proof that the next block, with the votes of `view`, starts `configuration`.
+    pub fn create_proof(
+        &self,
+        configuration: Configuration,
+        view: dalton_types::View,
+    ) -> ConfigurationProof {
         let header = BlockHeader {
             next_configuration_hash: configuration.get_hash(),
             ends_epoch: true,
             ..self.build_block(&[]).record.header
         };
         let signers = self.chain.context.validators.iter_indexes();
-        let votes = Arc::new(self.chain.sign_quorum(Phase::Commit, &header, View(1), signers));
+        let votes = Arc::new(self.chain.sign_quorum(Phase::Commit, &header, view, signers));
         let block = CertifiedHeader { header, proof: CommitProof { descendants: vec![], votes } };
-        self.proofs.lock().unwrap().push(ConfigurationProof { block, configuration });
+        ConfigurationProof { block, configuration }
     }
 
     pub fn commit_empty_blocks(&self, count: usize) {

@@ -131,7 +131,7 @@ async fn read_blocks(
     mut parent: BlockHeader,
     sender: mpsc::Sender<Arc<CommittedBlock>>,
 ) -> Interruption {
-    let (mut source, mut missing_since) = (BlockSource::new(context), None);
+    let (mut source, mut missing_since) = (BlockSource::for_new_blocks(context), None);
     let mut next_comparison_at = Instant::now();
     loop {
         let (height, is_displaced) = (parent.height.add_blocks(1), Cell::new(false));

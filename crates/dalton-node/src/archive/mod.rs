@@ -104,6 +104,9 @@ impl ArchiveNode {
             client.set_default_reader(Arc::new(key.clone()));
             let archive = Archive::open_or_create(store, chain, config.window_ms).await?;
             let archive = archive.require_index_proofs(key.get_public_key());
+            // A proof that is invalid here fails the read-back too.
+            let stored = archive.get_configurations();
+            let _ = client.share_configurations().append_proofs(stored.get_proofs());
             Ok::<_, NodeError>(Arc::new(Context::new(config.clone(), key, client, archive)))
         };
         // On a thread of its own, because the caller may be inside another runtime.

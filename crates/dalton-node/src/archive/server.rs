@@ -77,8 +77,6 @@ pub fn start_server(
     tls: Option<TlsAcceptor>,
 ) -> Result<(), NodeError> {
     let configurations = context.client.share_configurations();
-    // A proof that is invalid here fails the read-back too.
-    let _ = configurations.append_proofs(context.archive.get_configurations().get_proofs());
     let (origins, has_http) = (Origins::default(), context.config.http_listen_address.is_some());
     let validator_count = configurations.get_latest().validators.get_count();
     let limits = ConnectionLimits::for_archive(MAX_CONNECTIONS, has_http, validator_count)

@@ -82,11 +82,19 @@ struct OpenStream {
 pub struct BlockSource<'a> {
     context: &'a Context,
     open: Option<OpenStream>,
+    /// Whether it fetches the validators' configuration proofs before it opens a stream.
+    refreshes_proofs: bool,
 }
 
 impl<'a> BlockSource<'a> {
     pub fn new(context: &'a Context) -> Self {
-        Self { context, open: None }
+        Self { context, open: None, refreshes_proofs: false }
+    }
+
+    /// A validator that has missed a chain recovery serves discarded blocks, and they verify until
+    /// the recovery's proof is known.
+    pub fn for_new_blocks(context: &'a Context) -> Self {
+        Self { refreshes_proofs: true, ..Self::new(context) }
     }
 
     pub async fn read_certified_block(
@@ -112,7 +120,11 @@ impl<'a> BlockSource<'a> {
             open.iter().map(|open| open.endpoint.clone()).chain(endpoints).collect();
         let (mut causes, mut has_archives) = (Vec::new(), false);
         let (mut denying_validators, mut may_be_archived) = (BTreeSet::new(), false);
+        let mut needs_refresh = self.refreshes_proofs;
         while let Some(endpoint) = endpoints.pop_front() {
+            if open.is_none() && std::mem::take(&mut needs_refresh) {
+                self.context.client.refresh_configurations().await;
+            }
             let read = self.read_from(&endpoint, open.take(), height, &check_record);
             let error = match timeout(SOURCE_TERM, read).await.unwrap_or(Err(SourceError::TimedOut))
             {

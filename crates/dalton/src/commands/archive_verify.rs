@@ -72,12 +72,12 @@ impl Arguments {
         }
         if let Err(error) = check_checkpoint(&self.store, &context).await {
             let error = error.context(
-                "no validator's block verifies against the checkpoint. A store can be forged, so \
+                "no quorum of validators confirms the checkpoint. A store can be forged, so \
                  keep the checkpoint unless the validators' operators confirm a recovery",
             );
-            // If the validators' block verifies against the checkpoint, the store is the one that is wrong.
+            // A block would prove nothing, because one validator can serve the discarded branch.
             let Ok(client) = self.connection.create_client() else { return Err(error) };
-            client.get_block(None, false).await.map_err(|_| error)?;
+            client.confirm_configurations().await.map_err(|_| error)?;
         }
         let archive = open_archive(&self.store, &context).await?;
         let confirmed_height = match self.to_height {
@@ -248,11 +248,16 @@ async fn open_archive(location: &str, context: &Arc<ChainContext>) -> Result<Arc
 }
 
 /// Fails if the store holds a recovery in place of a proof of the checkpoint, against which its
-/// later blocks would seem damaged.
+/// later blocks would seem damaged. If those are the checkpoint's, the stored proof is the damage.
 async fn check_checkpoint(location: &str, context: &ChainContext) -> Result<()> {
     let Some(trusted) = &context.checkpoint else { return Ok(()) };
     let genesis_context = Arc::new(ChainContext { checkpoint: None, ..context.clone() });
-    let stored = open_archive(location, &genesis_context).await?.get_configurations();
+    let archive = open_archive(location, &genesis_context).await?;
+    let (stored, last_hash) =
+        (archive.get_configurations(), archive.get_last_header().configuration_hash);
+    if trusted.find_context(last_hash).is_ok() && stored.find_context(last_hash).is_err() {
+        return Ok(());
+    }
     let store = CheckpointStore::find_default();
     describe_discarded_proof(trusted, stored.get_proofs(), store.as_ref())
         .map_or(Ok(()), |message| Err(anyhow!(message)))
