@@ -1,13 +1,13 @@
 //! The uncommitted batches that this validator holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use dalton_types::replica::get_listing_limit;
 use dalton_types::{
-    Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId, CheckedBatch, Height,
-    MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, OwnerBuckets, Timestamp, ValidatorIndex,
-    ValidatorMask, is_bid_slot_of_cutoff,
+    Application, Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId, CheckedBatch,
+    Height, MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, OwnerBuckets, RequestedCutoff, Timestamp,
+    ValidatorIndex, ValidatorMask, is_bid_slot_of_cutoff,
 };
 
 use crate::allowance::{Allowance, LocalBucket};
@@ -49,6 +49,7 @@ pub enum SignatureState {
 pub struct PooledBatch {
     pub batch: Arc<Batch>,
     decoded: OnceLock<CheckedBatch>,
+    requested_cutoffs: OnceLock<BTreeSet<RequestedCutoff>>,
     pub state: SignatureState,
     /// The validators that the owner named.
     pub verifiers: ValidatorMask,
@@ -64,7 +65,21 @@ impl PooledBatch {
         self.decoded.get_or_init(|| self.batch.decode(chain_id))
     }
 
+    /// Returns the cutoffs of the batch's creations, by the committed state at the first call. Like
+    /// [`Self::load_decoded`], it assumes valid signatures.
+    pub fn load_requested_cutoffs(
+        &self,
+        application: &impl Application,
+    ) -> &BTreeSet<RequestedCutoff> {
+        self.requested_cutoffs.get_or_init(|| {
+            let decoded = self.load_decoded(application.get_context().chain_id);
+            let transactions = decoded.transactions.as_deref().unwrap_or_default();
+            transactions.iter().filter_map(|it| application.find_requested_cutoff(it)).collect()
+        })
+    }
+
     pub fn set_checked(&mut self, checked: CheckedBatch) {
+        self.requested_cutoffs.take();
         (self.decoded, self.state) = (checked.into(), SignatureState::Known);
     }
 }
@@ -125,6 +140,10 @@ impl BatchPool {
 
     pub fn iter_owned_batches(&self, owner: ValidatorIndex) -> impl Iterator<Item = &PooledBatch> {
         self.uncommitted.get(owner.to_usize()).into_iter().flat_map(BTreeMap::values)
+    }
+
+    pub fn iter_batches(&self) -> impl Iterator<Item = &PooledBatch> {
+        self.uncommitted.iter().flat_map(BTreeMap::values)
     }
 
     pub fn get_committed_height(&self, id: &BatchId) -> Option<Height> {
@@ -234,7 +253,16 @@ impl BatchPool {
         let id = batch.id;
         let attesters = self.early_attestations.take_attesters(&id) | (verifiers & id.owner.into());
         let (decoded, state) = (OnceLock::new(), SignatureState::Unverified);
-        let pooled = PooledBatch { batch, decoded, state, verifiers, attesters, arrived_at };
+        let requested_cutoffs = OnceLock::new();
+        let pooled = PooledBatch {
+            batch,
+            decoded,
+            requested_cutoffs,
+            state,
+            verifiers,
+            attesters,
+            arrived_at,
+        };
         self.uncommitted[id.owner.to_usize()].entry(id).or_insert(pooled)
     }
 

@@ -215,17 +215,6 @@ fn known_issue_slow_lossy_links_delay_the_recovery_from_a_partition_in_some_seed
 }
 
 #[test]
-#[should_panic(expected = "fails timely_inclusion")]
-fn known_issue_silent_leaders_delay_a_creation_past_its_cutoff_and_make_bids_late() {
-    let maxima = [("missed_bid_count", 6.0)];
-    assert_no_seed_fails(
-        "tests/stalls/silent-leaders-delay-creation.toml",
-        &["timely_inclusion"],
-        &maxima,
-    );
-}
-
-#[test]
 #[should_panic(expected = "fails recovery")]
 fn known_issue_a_liar_slows_the_recovery_from_an_outage_at_final_cutoffs_in_some_seeds() {
     let maxima = [("recovery_net_max_ms", 3450.0), ("violation_count", 1.0)];
@@ -242,6 +231,18 @@ fn known_issue_withheld_time_votes_slow_the_recovery_from_an_outage_in_some_seed
     let path = "tests/stalls/liars-withhold-time-votes-after-outage.toml";
     let maxima = [("recovery_net_max_ms", 2650.0), ("violation_count", 1.0)];
     assert_no_seed_fails(path, &["recovery"], &maxima);
+}
+
+#[test]
+fn timely_bids_count_although_silent_leaders_delay_the_creation_past_its_cutoff() {
+    let scenario = read_scenario(Path::new("tests/stalls/silent-leaders-delay-creation.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 1..7), &[]);
+}
+
+#[test]
+fn a_bid_counts_if_a_partition_leaves_its_validators_too_little_stake_for_a_block() {
+    let scenario = read_scenario(Path::new("tests/stalls/bid-in-one-half-of-six.toml"));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 1..5), &[]);
 }
 
 /// A cheaper run with the failure of `resized_slow::bids-after-pause-on-slow-links`.

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use dalton_types::{
     Account, Anchor, Application, AuctionId, AuctionPhase, AuctionSummary, BlockInput, BlockOutput,
     ChainContext, CommittedBlock, CommittedClockState, Evidence, Executor, Genesis, Height,
-    OwnerBudgets, PublicKey, SealingState, Standing, Timestamp, TransactionId, UpgradeState,
-    ValidatorIndex, VoidReason,
+    Operation, OutageRule, OwnerBudgets, PublicKey, RequestedCutoff, SealingState, Standing,
+    Timestamp, Transaction, TransactionId, UpgradeState, ValidatorIndex, VoidReason,
 };
 
 use crate::accounts::AccountTableError;
-use crate::auctions::find_next_cutoff;
+use crate::auctions::{check_auction_times, find_next_cutoff};
 use crate::execution::{ExecutedBlock, execute_block};
 use crate::history::{HeightUnavailable, History};
 use crate::penalties::BlockPosition;
@@ -269,12 +269,38 @@ impl Application for Ledger {
         })
     }
 
+    fn is_cutoff_extendable(&self, cutoff_ms: Timestamp) -> bool {
+        self.state.head.market.is_cutoff_extendable(cutoff_ms, self.state.head.height)
+    }
+
     fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool {
         self.state.head.market.is_cutoff_final(cutoff_ms, self.state.head.height, true)
     }
 
     fn is_cutoff_final_in(overlay: &Arc<Overlay>, cutoff_ms: Timestamp) -> bool {
         overlay.head.market.is_cutoff_final(cutoff_ms, overlay.head.height, false)
+    }
+
+    fn find_requested_cutoff(&self, transaction: &Transaction) -> Option<RequestedCutoff> {
+        let (State { head, accounts, .. }, body) = (&*self.state, transaction.get_body());
+        let (open_ms, cutoff_ms, is_final) = match &body.operation {
+            &Operation::AnnounceAuction { open_ms, cutoff_ms } => (open_ms, cutoff_ms, true),
+            Operation::CreateAuction { terms } => (
+                terms.clearing.open_ms,
+                terms.clearing.cutoff_ms,
+                terms.outage_rule == OutageRule::Close,
+            ),
+            _ => return None,
+        };
+        let index = accounts.find_index(&body.sender)?;
+        let is_permitted = head
+            .registry
+            .get_roles(index, accounts.get_account(index).roles)
+            .auctioneer
+            && self.check_sender(transaction).is_ok()
+            && check_auction_times(&head.auctions, &head.market, head.time_ms, open_ms, cutoff_ms)
+                .is_ok();
+        is_permitted.then_some(RequestedCutoff { cutoff_ms, is_final })
     }
 
     fn list_open_auctions(&self) -> Vec<AuctionId> {

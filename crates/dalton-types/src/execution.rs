@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     AuctionId, BlockEvents, BlockVotes, ChainContext, ChainRecovery, CheckedBatch, CutoffClose,
-    Digest, Height, OwnerBudgets, RulesVersion, SnapshotId, TimeVoteSet, Timestamp,
+    Digest, Height, OwnerBudgets, RulesVersion, SnapshotId, TimeVoteSet, Timestamp, Transaction,
     TransactionResult, ValidatorIndex,
 };
 
@@ -70,6 +70,14 @@ pub struct BlockOutput {
     pub next_context: Option<Arc<ChainContext>>,
 }
 
+/// The cutoff of an auction whose creation is not executed yet. Of two with one time, a final one is greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestedCutoff {
+    pub cutoff_ms: Timestamp,
+    /// Whether the auction closes even if the close is missed.
+    pub is_final: bool,
+}
+
 /// Shares the committed state of an [`Application`] until it is called or dropped.
 pub type Executor<Overlay> =
     Box<dyn FnOnce(&[&Overlay], &BlockInput<'_>) -> (BlockOutput, Overlay) + Send>;
@@ -115,12 +123,19 @@ pub trait Application {
     /// Returns whether a missed close would extend the auction, by the committed state.
     fn is_auction_extendable(&self, id: &AuctionId) -> bool;
 
+    /// Returns whether a missed close may extend an auction with this cutoff, by the committed state.
+    fn is_cutoff_extendable(&self, cutoff_ms: Timestamp) -> bool;
+
     /// Returns whether every auction with this cutoff closes even if the close is missed, by the
     /// committed state.
     fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool;
 
     /// Like [`Self::is_cutoff_final`], in the state after the block of `overlay`.
     fn is_cutoff_final_in(overlay: &Self::Overlay, cutoff_ms: Timestamp) -> bool;
+
+    /// Returns `None` unless `transaction` creates an auction, and the committed state permits its sender,
+    /// its signers and its times. This verifies no signature.
+    fn find_requested_cutoff(&self, transaction: &Transaction) -> Option<RequestedCutoff>;
 
     /// Returns the auctions that take bids at the last committed block's time.
     fn list_open_auctions(&self) -> Vec<AuctionId>;

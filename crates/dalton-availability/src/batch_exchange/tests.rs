@@ -4,6 +4,7 @@ use dalton_types::*;
 
 use super::*;
 use crate::AdmissionClass;
+use crate::batch_pool::{PooledBatch, SignatureState};
 use crate::dissemination::StreamMessage;
 use crate::testing::Harness;
 
@@ -155,6 +156,38 @@ fn a_second_batch_for_a_slot_excludes_its_owner_until_the_penalty_ends() {
         fixture.harness.chain.application.batch_equivocator = equivocator;
         fixture.deliver_batch(1, 30_001);
         assert_eq!(fixture.list_batches().len(), expected_count);
+    }
+}
+
+#[test]
+fn a_pooled_cutoff_needs_valid_signatures_and_no_valid_creation_that_is_not_final() {
+    let cutoff_ms = get_time(3000);
+    let operations = [
+        Operation::AnnounceAuction { open_ms: Timestamp(0), cutoff_ms },
+        Operation::CreateAuction { terms: Box::new(testing::create_auction_terms(cutoff_ms)) },
+    ];
+    for (are_valid, expected) in
+        [([true, false], Some(cutoff_ms)), ([true, true], None), ([false, false], None)]
+    {
+        let mut fixture = Fixture::new();
+        let mut results = Vec::new();
+        for (index, operation) in operations.iter().enumerate() {
+            let keys = &fixture.harness.keys;
+            let creation = keys.sign_operation(0, get_time(30_000), operation.clone());
+            let transactions: Arc<[_]> = Arc::new([creation]);
+            let batch = Batch::new(ValidatorIndex(1 + index as u16), get_time(901), &transactions);
+            let (id, now) = (batch.id, fixture.harness.env.now.monotonic);
+            fixture.batches.pool.insert_batch(Arc::new(batch), ValidatorMask::EMPTY, now);
+            results
+                .push(CheckedBatch { id, transactions: are_valid[index].then_some(transactions) });
+        }
+        fixture.harness.set_time(2500);
+        let Fixture { harness: Harness { env, chain, .. }, batches } = &mut fixture;
+        assert_eq!(batches.find_pooled_cutoff(env, chain), None);
+        let is_queued = |pooled: &PooledBatch| pooled.state == SignatureState::Queued;
+        assert!(batches.pool.iter_batches().all(is_queued));
+        batches.handle_checked_batches(env, chain, results);
+        assert_eq!(batches.find_pooled_cutoff(env, chain), expected, "are_valid={are_valid:?}");
     }
 }
 

@@ -37,6 +37,8 @@ impl SealingChecker {
 
     pub(super) fn finish(&self, context: &mut Context, end: ReferenceTime) {
         let has_operations = context.plan.scenario.operations.is_some();
+        let has_void_rule = has_operations
+            || context.plan.scenario.sealed_auctions.iter().any(|config| config.voids_on_outage);
         let (figures, failures) = (&mut context.report.sealing, &mut context.report.failures);
         for (id, (auction, at)) in &self.auctions {
             *figures.extension_count.get_or_insert(0) += u64::from(auction.extension_count);
@@ -55,7 +57,7 @@ impl SealingChecker {
                     ..
                 } if has_operations => {}
                 AuctionPhase::Voided { reason: VoidReason::MissedCutoffClose, .. }
-                    if has_operations && auction.terms.outage_rule == OutageRule::Void => {}
+                    if has_void_rule && auction.terms.outage_rule == OutageRule::Void => {}
                 AuctionPhase::Closed | AuctionPhase::Opening
                     if end.get_ms_since(*at) < OPENING_TIMEOUT_MS => {}
                 phase => failures.push(format!("sealed auction {id} has no result: {phase:?}")),

@@ -17,6 +17,8 @@ pub struct SealedAuctionConfig {
     pub bids_per_bidder: u32,
     /// Of the default outage rule. 0 selects the rule `close`.
     pub extension_ms: u64,
+    /// Selects the rule `void`, whatever `extension_ms` is.
+    pub voids_on_outage: bool,
     /// One sealed probe bid per region is created at each of these times before the cutoff.
     pub leads_ms: Vec<i32>,
     /// The share of the book that is sent or amended between 1 s and the safe lead before the cutoff.
@@ -37,6 +39,7 @@ impl Default for SealedAuctionConfig {
             bidder_count: 2,
             bids_per_bidder: 2,
             extension_ms: MIN_CUTOFF_NOTICE_MS,
+            voids_on_outage: false,
             leads_ms: Vec::new(),
             last_second_percent: 0.0,
             gateway_percent: 0.0,

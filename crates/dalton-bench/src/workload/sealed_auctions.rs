@@ -125,6 +125,7 @@ impl SealedAuctionFactory {
             day_count_basis: DayCountBasis::Days360,
             bidder_list: None,
             outage_rule: match config.extension_ms {
+                _ if config.voids_on_outage => OutageRule::Void,
                 0 => OutageRule::Close,
                 extension_ms => OutageRule::from_extension(extension_ms),
             },

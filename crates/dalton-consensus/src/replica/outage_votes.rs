@@ -8,7 +8,8 @@ use dalton_closes::list_unextendable_bids;
 use dalton_types::replica::{BatchLookup, ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
     Application, BID_SLOT_WINDOW_MS, BatchId, BidStatement, CUTOFF_GUARD_MS, CorrectedReading,
-    MAX_CUTOFF_CERTIFICATES_PER_BLOCK, TimeReading, Timestamp, Transaction,
+    CutoffCertificate, MAX_CUTOFF_CERTIFICATES_PER_BLOCK, Stake, TimeReading, Timestamp,
+    Transaction,
 };
 
 use super::Replica;
@@ -22,7 +23,7 @@ impl<A: Application> Replica<A> {
         let Self { env, chain, .. } = self;
         let is_final = |&cutoff_ms: &Timestamp| {
             cutoff_ms.subtract_ms(CUTOFF_GUARD_MS) > env.now.to_timestamp()
-                && self.are_cutoffs_final_until(cutoff_ms)
+                && self.preserves_outage_rules(cutoff_ms)
         };
         !env.is_quorum_reachable
             && env.can_use_bid_slots()
@@ -36,9 +37,9 @@ impl<A: Application> Replica<A> {
     }
 
     /// Call this at each tick. While commits pause, an executed block can create a cutoff that the
-    /// schedule lacks until it has passed.
+    /// schedule lacks until it has passed. So can a pooled batch, if the leaders propose nothing.
     pub(super) fn track_uncommitted_cutoffs(&mut self) {
-        let Self { env, chain, uncommitted_cutoffs, .. } = self;
+        let Self { env, chain, batches, uncommitted_cutoffs, .. } = self;
         let (now_ms, application) = (env.now.to_timestamp(), &chain.application);
         let is_uncommitted = |&cutoff_ms: &Timestamp| {
             cutoff_ms > chain.tree.committed_header.time_ms
@@ -46,13 +47,15 @@ impl<A: Application> Replica<A> {
         };
         uncommitted_cutoffs.retain(is_uncommitted);
         let tip = chain.tree.executed.values().next_back().map(|block| &block.header);
-        if env.recovery.are_commits_paused(env.now.monotonic)
-            && uncommitted_cutoffs.len() < MAX_CUTOFF_CERTIFICATES_PER_BLOCK
-            && let Some(overlay) = tip.and_then(|tip| chain.find_overlay(tip))
-            && let Some(cutoff_ms) = A::find_next_cutoff_in(overlay, now_ms).filter(is_uncommitted)
-            && A::is_cutoff_final_in(overlay, cutoff_ms)
-        {
-            uncommitted_cutoffs.insert(cutoff_ms);
+        if env.recovery.are_commits_paused(env.now.monotonic) {
+            let overlay = tip.and_then(|tip| chain.find_overlay(tip));
+            let executed_ms = overlay.and_then(|overlay| A::find_next_cutoff_in(overlay, now_ms));
+            let cutoffs_ms =
+                (executed_ms.into_iter().chain(batches.find_pooled_cutoff(env, chain)))
+                    .filter(is_uncommitted)
+                    .filter(|&it| overlay.is_none_or(|overlay| A::is_cutoff_final_in(overlay, it)));
+            let free_count = MAX_CUTOFF_CERTIFICATES_PER_BLOCK - uncommitted_cutoffs.len();
+            uncommitted_cutoffs.extend(cutoffs_ms.take(free_count));
         }
         // Its bid slots are not open, and no regular flush is timed for its close.
         if uncommitted_cutoffs.range(now_ms..now_ms.add_ms(BID_SLOT_WINDOW_MS)).next().is_some() {
@@ -74,20 +77,25 @@ impl<A: Application> Replica<A> {
         self.env.can_use_bid_slots().then(|| cutoff_ms.subtract_ms(CUTOFF_GUARD_MS))
     }
 
-    /// Returns whether the pending cutoffs up to `last_ms` are all final. A block that is dated within an
-    /// outage would start the extension of an earlier auction, which nobody could then use.
-    fn are_cutoffs_final_until(&self, last_ms: Timestamp) -> bool {
+    /// Returns whether a block for the close of `last_ms` leaves each pending outage rule its effect. That
+    /// cutoff must be final. An earlier one may void its auction, which the block then does. But the block is
+    /// dated within the outage, so it would start an earlier auction's extension while nobody can use it.
+    fn preserves_outage_rules(&self, last_ms: Timestamp) -> bool {
         let application = &self.chain.application;
         let first_ms = application.find_next_cutoff(self.chain.tree.committed_header.time_ms);
         std::iter::successors(first_ms, |&cutoff_ms| application.find_next_cutoff(cutoff_ms))
             .take_while(|&cutoff_ms| cutoff_ms <= last_ms)
             .enumerate()
             .all(|(index, cutoff_ms)| {
-                index < MAX_CUTOFF_CERTIFICATES_PER_BLOCK && application.is_cutoff_final(cutoff_ms)
+                index < MAX_CUTOFF_CERTIFICATES_PER_BLOCK
+                    && match cutoff_ms < last_ms {
+                        true => !application.is_cutoff_extendable(cutoff_ms),
+                        false => application.is_cutoff_final(cutoff_ms),
+                    }
             })
     }
 
-    /// Casts a cutoff vote, but no time vote, at such a close if a bid needs the vote.
+    /// Casts a cutoff vote, but no time vote, at such a close if a bid may need the vote.
     pub(super) fn cast_outage_vote(
         &mut self,
         reading: CorrectedReading,
@@ -134,6 +142,16 @@ impl<A: Application> Replica<A> {
                     .is_empty()
             }
         };
-        has_bid && self.are_cutoffs_final_until(cutoff_ms)
+        (has_bid || self.is_vote_needed_by_absent_stake()) && self.preserves_outage_rules(cutoff_ms)
+    }
+
+    /// Returns whether the unreachable validators hold too little stake to give a close a block, although
+    /// they can accept bids. That needs a total stake other than `3f + 1`.
+    fn is_vote_needed_by_absent_stake(&self) -> bool {
+        let context = &self.env.identity.context;
+        let absent_stake =
+            Stake(context.validators.get_total_stake().0 - self.env.peers.get_reachable_stake().0);
+        let min_vote_stake = CutoffCertificate::get_min_vote_stake(context);
+        (context.validators.get_witness_stake()..min_vote_stake).contains(&absent_stake)
     }
 }

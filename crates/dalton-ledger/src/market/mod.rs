@@ -161,6 +161,13 @@ pub(crate) struct Market {
     pub deferred_keys: DeferredKeys,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OutageEffect {
+    Close,
+    Void,
+    Extend,
+}
+
 impl Market {
     /// Returns whether this is the default value. The newest auctions are never dropped.
     pub fn is_empty(&self) -> bool {
@@ -187,29 +194,50 @@ impl Market {
         self.open_books.range(first..).next().map(|(&(cutoff_ms, _), _)| cutoff_ms)
     }
 
-    /// Returns whether a missed close after `height` would neither extend nor void an auction with this cutoff.
+    /// Yields what a missed close after `height` may do to each auction with this cutoff.
     /// A backlog can precede the miss only if `height` is uncommitted, because time votes stop without a quorum.
+    fn iter_outage_effects(
+        &self,
+        cutoff_ms: Timestamp,
+        height: Height,
+        is_committed: bool,
+    ) -> impl Iterator<Item = OutageEffect> {
+        let is_repeated = move |extension: &Extension| match is_committed {
+            true => extension.repeats_after_outage_at(height),
+            false => extension.may_repeat_at(height),
+        };
+        let keys = self.open_books.range((cutoff_ms, AuctionId::ZERO)..).map(|(key, _)| key);
+        keys.take_while(move |key| key.0 == cutoff_ms).map(move |(_, id)| {
+            match self.auctions[id].terms.outage_rule {
+                OutageRule::Close => OutageEffect::Close,
+                OutageRule::Void => OutageEffect::Void,
+                OutageRule::ExtendThenClose { max_extension_count, .. }
+                    if self.auctions[id].extension_count >= max_extension_count
+                        && !self.extensions.get(id).is_some_and(is_repeated) =>
+                {
+                    OutageEffect::Close
+                }
+                OutageRule::Extend { .. } | OutageRule::ExtendThenClose { .. } => {
+                    OutageEffect::Extend
+                }
+            }
+        })
+    }
+
+    /// Returns whether a missed close after `height` would neither extend nor void an auction with this cutoff.
     pub fn is_cutoff_final(
         &self,
         cutoff_ms: Timestamp,
         height: Height,
         is_committed: bool,
     ) -> bool {
-        let is_repeated = |extension: &Extension| match is_committed {
-            true => extension.repeats_after_outage_at(height),
-            false => extension.may_repeat_at(height),
-        };
-        let keys = self.open_books.range((cutoff_ms, AuctionId::ZERO)..).map(|(key, _)| key);
-        keys.take_while(|key| key.0 == cutoff_ms).all(|(_, id)| {
-            match self.auctions[id].terms.outage_rule {
-                OutageRule::Close => true,
-                OutageRule::Void | OutageRule::Extend { .. } => false,
-                OutageRule::ExtendThenClose { max_extension_count, .. } => {
-                    self.auctions[id].extension_count >= max_extension_count
-                        && !self.extensions.get(id).is_some_and(is_repeated)
-                }
-            }
-        })
+        self.iter_outage_effects(cutoff_ms, height, is_committed)
+            .all(|it| it == OutageEffect::Close)
+    }
+
+    /// Returns whether a missed close after the committed `height` may extend an auction with this cutoff.
+    pub fn is_cutoff_extendable(&self, cutoff_ms: Timestamp, height: Height) -> bool {
+        self.iter_outage_effects(cutoff_ms, height, true).any(|it| it == OutageEffect::Extend)
     }
 
     pub fn list_auctions_awaiting_key(&self) -> Vec<(AuctionId, SealingKey)> {

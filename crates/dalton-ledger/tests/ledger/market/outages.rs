@@ -97,6 +97,9 @@ fn cutoff_is_final_only_if_a_miss_would_close_its_auction() {
         let mut harness = Harness::new();
         let id = harness.create_auction(AuctionTerms { outage_rule, ..harness.create_terms() });
         assert_eq!(is_final(&harness, id), outage_rule == OutageRule::Close, "{outage_rule:?}");
+        let cutoff_ms = harness.get_auction(id).summary.cutoff_ms;
+        let is_extendable = harness.fixture.ledger.is_cutoff_extendable(cutoff_ms);
+        assert_eq!(is_extendable, [extend, extend_once].contains(&outage_rule), "{outage_rule:?}");
     }
     // `gap_ms` precedes the block that extends the auction. The miss is three blocks after the vote.
     for (gap_ms, block_count, is_expected) in
@@ -115,6 +118,38 @@ fn cutoff_is_final_only_if_a_miss_would_close_its_auction() {
         harness.fixture.commit_transactions(harness.fixture.get_time_after(DAY_MS), &[]);
         assert_eq!(harness.get_auction(id).phase != AuctionPhase::Open, is_expected);
     }
+}
+
+#[test]
+fn only_a_creation_that_the_committed_state_permits_requests_a_cutoff() {
+    let mut harness = Harness::new();
+    let terms = harness.create_terms();
+    let early_cutoff_ms = harness.fixture.get_time_after(MIN_CUTOFF_NOTICE_MS - 1);
+    let mut find_cutoff = |sender, signer, operation: &Operation| {
+        let transaction =
+            harness.fixture.create_transaction(get_key(sender), early_cutoff_ms, operation.clone());
+        harness
+            .fixture
+            .ledger
+            .find_requested_cutoff(&name_signers(transaction.get_body(), &[signer]))
+    };
+    let (open_ms, cutoff_ms) = (Timestamp(0), terms.clearing.cutoff_ms);
+    let create_auction = |outage_rule| Operation::CreateAuction {
+        terms: Box::new(AuctionTerms { outage_rule, ..terms }),
+    };
+    for (operation, is_final) in [
+        (Operation::AnnounceAuction { open_ms, cutoff_ms }, true),
+        (create_auction(OutageRule::Close), true),
+        (create_auction(OutageRule::Void), false),
+        (create_auction(OutageRule::default()), false),
+    ] {
+        let expected = Some(RequestedCutoff { cutoff_ms, is_final });
+        assert_eq!(find_cutoff(AUCTIONEER, AUCTIONEER, &operation), expected);
+        assert_eq!(find_cutoff(AUCTIONEER, 1, &operation), None);
+        assert_eq!(find_cutoff(1, 1, &operation), None);
+    }
+    let announcement = Operation::AnnounceAuction { open_ms, cutoff_ms: early_cutoff_ms };
+    assert_eq!(find_cutoff(AUCTIONEER, AUCTIONEER, &announcement), None);
 }
 
 #[test]
