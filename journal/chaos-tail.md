@@ -104,7 +104,7 @@ and 0.5.0 has not run the 5,000 seeds. Times are in ms, and seeds omit their pre
 | 0811 | `recovery`, 4,912 | Fails, 4,932 | 0 | Checker | No allowance for slow disks |
 | 2573 | `bounded_influence` | Passes | 0 | Checker | Cutoff votes count as time votes |
 
-The two false alarms of the checker [are fixed](bug-checker-false-alarms.md). `tests/simulate.rs` has an expected failure for each cause in the product that is still open.
+The two false alarms of the checker [are fixed](bug-checker-false-alarms.md), and so is [1458](bug-silent-leaders-delay-creation.md). 4423 had [an attempt](bug-stalled-disks-after-restart-refuse-bids.md). `tests/simulate.rs` has an expected failure for each cause in the product that is still open.
 
 - **1458.** Four leaders in a row hide batches and commit nothing for 5.7 s, without an outage. The notice is 3 s, so nobody votes at the cutoff, and its close is `missed`.
   With a notice of 6 s the pause is as long, and no bid is late.
