@@ -492,7 +492,9 @@ async fn a_confirmation_that_an_earlier_release_can_make_permits_no_pruning() {
         let status = fixture.cluster.wait_for_status(0, |status| status.committed_height > height);
         assert_eq!(status.await.history_start, Height(1));
     }
-    let ranges = vec![dalton_types::HeightRange { first_height: Height(1), last_height: height }];
+    // The node cannot fetch later blocks, and validators prune nothing once a lookup of one has failed.
+    let last_height = confirmation.height;
+    let ranges = vec![dalton_types::HeightRange { first_height: Height(1), last_height }];
     let operation = Operation::ConfirmArchiveRanges { store_id, height, ranges };
     assert!(commit_operation(&client, &key, operation).await.is_success());
     fixture.cluster.wait_for_status(0, |status| status.history_start > Height(1)).await;
