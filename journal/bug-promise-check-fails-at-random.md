@@ -57,3 +57,12 @@ Three unlikely cases remain, which no run reached:
 - The model accepts an extended cutoff up to 500 ms after the expected one. The largest shift was 350 ms.
 - It records no receipt at exactly the maturity of an auction that awaits its settlement, whereas the ledger does.
 - `test_redemption_that_ignores_the_role` needs a successful redemption. Five recordings had 6 to 25.
+
+## Reads at a validator without a recent commit
+
+Four runs failed `private_reads` at the same time, while five clusters and a sweep of simulations shared four cores. Commits paused for seconds, so the validator answered 503, as it must.
+The check took that for a wrong decision about access.
+
+**Fix.** It repeats such a request for up to 60 s, and judges the first other answer as before. `tests/test_private_reads.py` shows both limits.
+
+Two other runs on starved cores exceeded the 15 s that even `--report-timing-only` enforces. That limit is unchanged.

@@ -38,6 +38,15 @@ def fetch_path(address: str, path: str, token: str | None = None) -> tuple[int, 
         return response.status, response.read()
 
 
+def fetch_answer(address: str, path: str, token: str | None, deadline: float) -> tuple[int, bytes]:
+    """Repeat the request until `deadline` while the validator has no recent commit."""
+    while True:
+        status, body = fetch_path(address, path, token)
+        if status != HTTPStatus.SERVICE_UNAVAILABLE or time.monotonic() > deadline:
+            return status, body
+        time.sleep(0.1)
+
+
 def wait_until_healthy(address: str) -> None:
     deadline = time.monotonic() + TIMEOUT_S
     while time.monotonic() < deadline:
@@ -59,6 +68,7 @@ def check_private_reads(evidence: Evidence, address: str) -> Verdict:
     verdict, profiles = Verdict(), replay_chain(evidence).accounts.profiles
     wait_until_healthy(address)
     stranger, allowed_count = next(iter(profiles)), 0
+    deadline = time.monotonic() + TIMEOUT_S
     for account, key in (item for item in evidence.account_keys if item[0] in profiles):
         token = sign_token(evidence.genesis, account, key)
         for target, has_token in (account, True), (stranger, True), (account, False):
@@ -66,7 +76,7 @@ def check_private_reads(evidence: Evidence, address: str) -> Verdict:
             is_allowed = has_token and may_read
             for route in ROUTES:
                 path = f"/v1/accounts/{target.hex()}{route}"
-                status, body = fetch_path(address, path, token if has_token else None)
+                status, body = fetch_answer(address, path, token if has_token else None, deadline)
                 is_kept = status == HTTPStatus.OK if is_allowed else status in DENIALS
                 if is_kept and is_allowed and route == "/profile":
                     is_kept = is_profile_equal(body, profiles[target])
