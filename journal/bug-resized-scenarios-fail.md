@@ -127,9 +127,35 @@ Each of 21 leads at most once. The variant now starts with `backdate`, and passe
 **`bids-after-pause-on-slow-links`** completed with 64 validators on 88b028aa, in 47 minutes and 14 GB, and failed. Its 750 bids per second and a cutoff every 0.61 s exceed links of 20 Mbit/s.
 Commits paused for 8.8 and 44 s, 2,639 accepted bids were late, a third of the transactions had no certificate, and the validators did not converge. Closes with a quorum were skipped too, and whether the product or the checker is wrong there is not traced.
 The 44 s are outside the measured period, so the new figure `commit_wait_max_ms` bounds them. The numbers of blocks and of validators' commits bound the lack of convergence.
-The [fix for full links](bug-full-links-stop-commits.md) holds back only transfers, which may be why; that is not traced, and no fix was attempted.
 The variant is marked with bounds from that one run. `known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits` shows the pauses with 16 validators on 8 Mbit/s.
-**In that smaller case 0.6.0 is worse than 0.5.0.** Seeds 1 to 3 pause for 4.7, 6.0 and 4.5 s instead of 2.7, 4.4 and 2.4 s, and 1,801, 1,142 and 1,052 accepted bids are late instead of 925, 1,036 and 1,462. Release 0.5.0 has not run with 64 validators.
+Release 0.5.0 has not run with 64 validators.
+
+## Full links with 16 validators
+
+**In that smaller case 0.6.0 is worse than 0.5.0.** The table has the longest pause that begins in the 7 s of load, for seeds 1 to 20. The last five rows are experimental builds with one change of 0.6.0 disabled.
+
+| Build | Mean, s | Range, s |
+| --- | --- | --- |
+| 0.5.0 | 4.6 | 2.4 to 7.7 |
+| 0.6.0, on fa8d5572 | 6.1 | 2.3 to 9.0 |
+| Without references for repeated bids | 6.1 | The same in every seed |
+| Without the leader's prefetch and push of hidden batches | 6.0 | The same in 19 seeds |
+| Without cutoff votes in an outage | 6.2 | 4.0 to 9.0 |
+| Without the pacing of a peak's datagrams | 6.2 | 2.0 to 9.5 |
+| Without the [backlog rule](bug-full-links-stop-commits.md#fix) (`FlowController::update_backlog`) | 5.1 | 2.8 to 8.0 |
+
+The standard error of each mean is 0.3 to 0.4 s. So the backlog rule probably causes about 1 s of the 1.5 s, and the rest is within chance.
+By reading, a backlog counts as an overload, which adds 2 s to the commit timeout and 600 ms to a fetch, and ends the hedging of fetches. But it holds back only transfers, so the bids keep the links full.
+No run has separated those effects. The rule stays, because full links paused the commits of 64 validators for 19 s before the fix that it belongs to.
+
+The log of seed 1 shows two kinds of pause:
+
+- **4.7 s, during the load.** The first leader proposes nothing for 2.3 s. A quarter of the validators then pause, so the next block needs 11 of the other 12. Nine vote within 0.5 s, and the eleventh after 2.3 s, while it fetches batches over its full link.
+- **10 s, after the load.** Release 0.5.0 pauses for at most 3.7 s in that seed. New leaders propose up to 64 blocks at once, and name the batches by slot. A validator that has lost chunks requests the ids for each proposal.
+  At most 10 validators vote for the first block in any of nine views, most of which last about 0.5 s. The backlog no longer counts as an overload then, because the lag exceeds 4 s.
+
+**Failed attempt.** Relays and paced proposals for 16 validators too, instead of from 24. Seeds 1 to 3 then paused for 7 to 10 s.
+**Not tried.** Counting a backlog as an overload only while it holds back transfers, and one request for the ids of all pending proposals.
 
 ## Marks whose failure no longer occurs
 
@@ -148,6 +174,6 @@ These keep their intermittent marks, but no seed that fails them is known.
 On 88b028aa, 71 of the 95 `resized_slow::` and ignored `shipped::` tests ran once each. 68 passed with their marks, and the other three are [above](#three-variants-outside-ci).
 Among the 68 are the drift and the 21 liars 2 s ahead with 64 validators. The later [change to votes without a quorum](bug-votes-without-quorum-leave-gaps.md) was not in that build. These did not run, for lack of CPU time:
 
-- `resized_slow::` `catch-up-under-flood`, `delay-added`, `delay-from-start`, `drift-with-asymmetry`, `halt-1h`, `hidden-drift`, `holdover`, `liars-ramping`, `no-commits-1h`, `no-commits-2min`, `no-quorum-1h`, `no-quorum-2min`,
+- `resized_slow::` `delay-added`, `delay-from-start`, `drift-with-asymmetry`, `halt-1h`, `hidden-drift`, `holdover`, `liars-ramping`, `no-commits-1h`, `no-commits-2min`, `no-quorum-1h`, `no-quorum-2min`,
   `peak-transfer-burst`, `quorum-needs-lagging-validator-with-load` and `slow-disk-withheld-votes`.
 - `shipped::cutoff-attack-` `delayed`, `one-paused`, `packet-loss`, `packet-loss-early-creation`, `packet-loss-early-creation-later-readings`, `unsealed`, `untimely`, `untimely-unsealed` and `untimely-unsealed-later-readings`.
