@@ -28,3 +28,14 @@ Until the switch, the table now refuses every reference that is a number. Refusi
 **Test.** `rules_version_4_permits_no_number_as_a_reference` covers the check. Only the tester's script, with the binary of 0.5.0, covers its condition on the rules version.
 
 **Cost.** Such a table waits for the switch, or its rows need `money issue`.
+
+## The error's advice paid twice
+
+An independent model tester of this fix followed its message. Release 0.5.0 had issued a row under the literal text `="FW-17"`, the new message said to write the plain reference, and that counted as a new payment.
+Both messages now say first to remove a row that an earlier run has issued. `a_bad_row_is_named_before_anything_is_sent` checks that. The ledger cannot link the two spellings, so an operator who ignores the message still pays twice.
+
+## What is open
+
+That tester also saw the table accept both `MARCH1` and `46447`, that date's serial number, and both `R100` and `R100.00`, a South African amount. Nobody ran a spreadsheet on them.
+Each of the three rounds of rules on shapes has left such pairs, and the last already refuses ordinary references like `WIRE-10`. No rule on one text can cover every spreadsheet and language without refusing most real references.
+The test is `known_issue_a_table_accepts_a_date_without_separator_and_its_serial_number`.

@@ -28,6 +28,10 @@ pub fn parse_reference(text: &str) -> Result<String> {
     Ok(reference)
 }
 
+/// Earlier releases accepted these references, and a corrected one would count as a new payment.
+const REMOVAL_ADVICE: &str = "If the account's statement shows that an earlier run has issued \
+                              this row, remove the row. Otherwise";
+
 /// Refuses every form in which a spreadsheet saves a number or a date, except plain digits. So a
 /// reference that it has rewritten is refused, or equals the original but for leading zeros.
 /// It also refuses a cell that a spreadsheet evaluates, and the error value that can result.
@@ -37,16 +41,16 @@ pub fn parse_table_reference(text: &str) -> Result<String> {
     ensure!(
         !is_formatted_number(&lower_case) && !is_date_or_time(&lower_case),
         "reference {reference:?} looks like a rounded or formatted number or a date, so a \
-         spreadsheet may have rewritten it and the amount could be issued twice; restore it from \
-         the settlement bank's record into a column of text. If that record has this very text, \
-         issue the row with `dalton money issue`"
+         spreadsheet may have rewritten it and the amount could be issued twice. {REMOVAL_ADVICE} \
+         restore it from the settlement bank's record into a column of text. If that record has \
+         this very text, issue the row with `dalton money issue`"
     );
     ensure!(
         !is_formula_or_error(&lower_case),
         "reference {reference:?} looks like a spreadsheet's formula, text marker or error value, so \
-         saving the table can change it and the amount could be issued twice; write the plain \
-         reference from the settlement bank's record. If that record has this very text, issue the \
-         row with `dalton money issue`"
+         saving the table can change it and the amount could be issued twice. {REMOVAL_ADVICE} \
+         write the plain reference from the settlement bank's record. If that record has this very \
+         text, issue the row with `dalton money issue`"
     );
     Ok(reference)
 }
@@ -139,6 +143,13 @@ mod tests {
             assert!(parse_reference(reference).is_ok(), "{reference}");
             assert!(parse_table_reference(reference).is_err(), "{reference}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "both forms are accepted")]
+    fn known_issue_a_table_accepts_a_date_without_separator_and_its_serial_number() {
+        let is_refused = ["MARCH1", "46447"].iter().any(|it| parse_table_reference(it).is_err());
+        assert!(is_refused, "both forms are accepted");
     }
 
     #[test]

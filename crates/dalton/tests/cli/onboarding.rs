@@ -109,6 +109,8 @@ fn a_bad_row_is_named_before_anything_is_sent() {
         (format!("{first},,,"), "line 3 repeats the public_key of line 2"),
         (format!("{second},1.00,r1,"), "line 3 repeats the reference of line 2"),
         (format!("{second},1.00,4.81516E+13,"), "line 3: reference \"4.81516E+13\" looks like"),
+        (format!("{second},1.00,17-Jan,"), "has issued this row, remove the row"),
+        (format!("{second},1.00,=A1,"), "has issued this row, remove the row"),
         (format!("{second},1.00,,"), "line 3: an amount needs a reference"),
         (format!("{second},,R2,"), "line 3: reference \"R2\" has no amount"),
         (format!("{second},,,recovery"), "line 3: only the validators grant"),
