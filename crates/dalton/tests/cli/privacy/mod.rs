@@ -53,6 +53,8 @@ fn check_commands(fixture: &Fixture) {
                 is_reader if command.starts_with("transaction get") => {
                     let report = workspace.run_json(0, &command);
                     assert_eq!(report["transaction"].is_object(), is_reader, "{command}");
+                    let has_secret = fixture.has_secret(report.to_string().as_bytes());
+                    assert_eq!(has_secret, is_reader, "{command}");
                 }
                 true => drop(workspace.run_json(0, &command)),
                 false => workspace.assert_error(1, &command, "access is denied"),
