@@ -77,17 +77,21 @@ async def repeat_attempt(attempt: Callable[[], Awaitable[bool]]) -> None:
         pass
 
 
-class RareCases:
-    def __init__(self, operator: Client, borrower: Client) -> None:
-        """`borrower` must be a new account that no other load uses."""
-        self.operator, self.borrower = operator, borrower
-        self.auctions = SealedAuctionWorkload([], auctioneer=borrower)
-        self.lender_key = Ed25519PrivateKey.generate()
+async def create_auction(auctioneer: Client, notice_ms: int) -> SealedAuction:
+    workload = SealedAuctionWorkload([], auctioneer=auctioneer)
+    while not (auction := await workload.create_auction(create_terms(notice_ms))):
+        pass
+    return auction
 
-    async def create_auction(self, notice_ms: int) -> SealedAuction:
-        while not (auction := await self.auctions.create_auction(create_terms(notice_ms))):
-            pass
-        return auction
+
+class RareCases:
+    def __init__(self, operator: Client, borrower: Client, auctioneer: Client) -> None:
+        """`borrower` and `auctioneer` must be new accounts that no other load uses.
+
+        The default of `borrower` voids its later auctions, so `auctioneer` has the complete close.
+        """
+        self.operator, self.borrower, self.auctioneer = operator, borrower, auctioneer
+        self.lender_key = Ed25519PrivateKey.generate()
 
     async def submit_bid(self, auction: SealedAuction, bid: Bid) -> int | None:
         if (plaintext := bid.payload) is not None:
@@ -104,7 +108,7 @@ class RareCases:
 
     async def try_controls(self) -> bool:
         auction, commit = (
-            await self.create_auction(CONTROL_NOTICE_MS),
+            await create_auction(self.borrower, CONTROL_NOTICE_MS),
             self.borrower.commit_operation,
         )
         results = [
@@ -117,7 +121,7 @@ class RareCases:
 
     async def try_default(self) -> bool:
         """The borrower has no money but the principal, so it cannot pay the interest."""
-        auction = await self.create_auction(NOTICE_MS)
+        auction = await create_auction(self.borrower, NOTICE_MS)
         await self.offer_principal(auction)
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -132,7 +136,7 @@ class RareCases:
 
     async def try_complete_close(self) -> bool:
         """The close also gets a late bid."""
-        auction = await self.create_auction(NOTICE_MS)
+        auction = await create_auction(self.auctioneer, NOTICE_MS)
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             match await self.borrower.fetch_state(auction.id):
@@ -145,6 +149,7 @@ class RareCases:
         lender, commit = get_public_key(self.lender_key), self.operator.commit_operation
         await asyncio.gather(
             commit(Registration(self.borrower.public_key, Roles.AUCTIONEER)),
+            commit(Registration(self.auctioneer.public_key, Roles.AUCTIONEER)),
             commit(Registration(lender)),
         )
         await commit(Transfer(lender, PRINCIPAL_CENTS))

@@ -106,10 +106,11 @@ async def record_history(
         workload = Workload(clients[0], clients[1:])
         rare_cases = None
         if has_rare_cases:
-            borrower = Client(
-                Ed25519PrivateKey.generate(), genesis.chain_id, await connect_validators()
-            )
-            rare_cases = RareCases(workload.operator, borrower)
+            borrower, auctioneer = [
+                Client(Ed25519PrivateKey.generate(), genesis.chain_id, await connect_validators())
+                for _ in range(2)
+            ]
+            rare_cases = RareCases(workload.operator, borrower, auctioneer)
         interval_s = len(endpoints) / TOTAL_POLLS_PER_S
         connections = await connect_validators()
         polls = [poll_validator(item, workload, interval_s) for item in connections]
