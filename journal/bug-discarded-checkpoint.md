@@ -55,7 +55,10 @@ An archive also fetches the validators' proofs before it opens a stream of block
 The archive draws its source at random, so the last starts it 12 times, and failed in 4 of 5 runs without the fix. The testers' scripts now give 0 of 40 clients, and 0 of 3 archives.
 
 **Cost.** Per change that it learns, a client opens one more connection to each validator, and waits for a quorum's answers. An archive does so every 30 s, and at each retry.
-If more than `f` stake does not answer and one of those validators hangs, that takes the 3 s of a handshake's timeout, or up to 5 s more for a reply.
+If more than `f` stake does not answer and one of those validators hangs, a client waits 3 s, once per change. A command with a shorter `--timeout` then fails each time.
+
+**A regression of this fix.** An independent model tester found that this wait was 12 to 15 s over HTTP, whose timeouts the comparison inherited. It had been 0.1 to 0.4 s without a comparison.
+Once more than `f` stake has agreed, the others now get 3 s on every transport: `requests_that_never_end_do_not_block_a_comparison_that_witnesses_agree_with`. A shorter limit would let liars and the stale validator outrun distant honest ones.
 
 ## A liar could make a repair overwrite a recovery
 
@@ -79,7 +82,10 @@ The third tester replaced one proof of a store by a recovery that retired keys h
 
 ## Open
 
-In both remaining cases, two histories that require opposite actions give the program the same input.
+**The discarded update gives its holder a quorum of the stake.** The comparison counts stake in the set that the unconfirmed proof names, so the holder confirms itself. The same tester saw an archive store it in 2 of 19 runs:
+`known_issue_a_discarded_update_that_gives_its_holder_a_quorum_is_stored`. Counting the earlier set too was not built. It would give validators whose stake has been reduced their old weight against a new client.
+
+In the two other cases, two histories that require opposite actions give the program the same input.
 
 - **Validators with at most `f` stake besides the holder answer.** Either a recovery has discarded the holder's branch, or the chain has halted and the holder has the only copy of its last blocks, which an archive must store.
   So an archive stores them, and a client uses the update until it exits: `known_issue_an_archive_that_reaches_only_a_stale_validator_stores_its_update`.

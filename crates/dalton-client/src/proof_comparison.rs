@@ -12,9 +12,10 @@ use dalton_types::{
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use tokio::time::{Instant, timeout_at};
 
 use crate::configurations::request_proofs;
-use crate::connection::{Connection, Transport};
+use crate::connection::{Connection, HANDSHAKE_TIMEOUT, Transport};
 use crate::protocol::MAX_PROOFS_PER_REPLY;
 use crate::validators::Validators;
 use crate::{Client, Endpoint, LookupError};
@@ -36,9 +37,50 @@ fn has_witness_stake(set: &ValidatorSet, validators: ValidatorMask) -> bool {
     set.sum_stake(validators.iter_indexes()) >= set.get_witness_stake()
 }
 
+/// Waits only while the `asked` validators that have not agreed hold more than `f` stake. Once more
+/// than `f` stake has agreed, the others get [`HANDSHAKE_TIMEOUT`], whatever their transport.
+async fn compare_answers(
+    chain: &ConfigurationChain,
+    asked: ValidatorMask,
+    mut requests: ProofRequests,
+) -> Comparison {
+    let set = &chain.get_latest().validators;
+    let mut agreeing = ValidatorMask::EMPTY;
+    let mut deadline = None;
+    let mut recovery_holders = BTreeMap::<Digest, ValidatorMask>::new();
+    while has_witness_stake(set, asked - agreeing) {
+        let answer = if has_witness_stake(set, agreeing) {
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + HANDSHAKE_TIMEOUT);
+            timeout_at(deadline, requests.next()).await.unwrap_or(None)
+        } else {
+            requests.next().await
+        };
+        let Some(answer) = answer else {
+            return match recovery_holders.is_empty() && has_witness_stake(set, agreeing) {
+                true => Comparison::Unopposed,
+                false => Comparison::Inconclusive,
+            };
+        };
+        let Some((index, proofs)) = answer else { continue };
+        match chain.find_discarded_proof(&proofs).and(chain.find_conflict(&proofs)) {
+            None => agreeing |= index.into(),
+            Some((proof_index, recovery)) => {
+                let hash = recovery.block.header.get_hash();
+                let holders = recovery_holders.entry(hash).or_insert(ValidatorMask::EMPTY);
+                *holders |= index.into();
+                if has_witness_stake(set, *holders) {
+                    let common_proofs = chain.get_proofs()[..proof_index].iter();
+                    let proofs = common_proofs.chain([recovery]).cloned().collect();
+                    return Comparison::Discarded(proofs);
+                }
+            }
+        }
+    }
+    Comparison::Unopposed
+}
+
 impl Validators {
-    /// Compares the proofs of `chain` after the first `compared_count`. It waits for the timeout of
-    /// a request only while the validators that have not agreed hold more than `f` stake.
+    /// Compares the proofs of `chain` after the first `compared_count`.
     pub(crate) async fn compare_proofs(
         &self,
         chain: &ConfigurationChain,
@@ -53,32 +95,7 @@ impl Validators {
             (transport.uses_node_key, transport.authenticator) = (false, None);
         }
         let asked: ValidatorMask = sources.iter().map(|source| source.0.validator).collect();
-        let mut requests = self.start_proof_requests(sources, after_number as u64);
-        let mut agreeing = ValidatorMask::EMPTY;
-        let mut recovery_holders = BTreeMap::<Digest, ValidatorMask>::new();
-        while has_witness_stake(set, asked - agreeing) {
-            let Some(answer) = requests.next().await else {
-                return match recovery_holders.is_empty() && has_witness_stake(set, agreeing) {
-                    true => Comparison::Unopposed,
-                    false => Comparison::Inconclusive,
-                };
-            };
-            let Some((index, proofs)) = answer else { continue };
-            match chain.find_discarded_proof(&proofs).and(chain.find_conflict(&proofs)) {
-                None => agreeing |= index.into(),
-                Some((proof_index, recovery)) => {
-                    let hash = recovery.block.header.get_hash();
-                    let holders = recovery_holders.entry(hash).or_insert(ValidatorMask::EMPTY);
-                    *holders |= index.into();
-                    if has_witness_stake(set, *holders) {
-                        let common_proofs = chain.get_proofs()[..proof_index].iter();
-                        let proofs = common_proofs.chain([recovery]).cloned().collect();
-                        return Comparison::Discarded(proofs);
-                    }
-                }
-            }
-        }
-        Comparison::Unopposed
+        compare_answers(chain, asked, self.start_proof_requests(sources, after_number as u64)).await
     }
 
     /// Returns the ledger's and the configured address of each member of `set`.
@@ -157,5 +174,28 @@ impl Client {
             Some(Ok(()))
         };
         self.retry_lookup(attempt_confirmation).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use dalton_types::testing::TestChain;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn requests_that_never_end_do_not_block_a_comparison_that_witnesses_agree_with() {
+        let chain = ConfigurationChain::new(TestChain::new(&[1; 4], 0).context);
+        let indexes = [0, 1, 2, 3].map(ValidatorIndex);
+        let requests = indexes.map(|index| match index.0 {
+            0 | 1 => ready(Some((index, Vec::new()))).boxed(),
+            _ => pending().boxed(),
+        });
+        let comparison =
+            compare_answers(&chain, indexes.into_iter().collect(), requests.into_iter().collect());
+        let result = tokio::time::timeout(40 * HANDSHAKE_TIMEOUT, comparison).await;
+        assert!(matches!(result, Ok(Comparison::Unopposed)));
     }
 }

@@ -10,6 +10,8 @@ use crate::mock::*;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Holding {
     Update,
+    /// An update that gives validator 0 a quorum of the stake.
+    StakeUpdate,
     Recovery,
     NoProof,
     /// The validator closes every connection.
@@ -23,6 +25,9 @@ async fn start_cluster(holdings: [Holding; 4]) -> Cluster {
         let mut configuration = cluster.ledger.chain.context.get_configuration();
         configuration.number = 1;
         configuration.parameters.batch_quota_bytes += u32::from(holding == Recovery);
+        if holding == StakeUpdate {
+            configuration.validators[0].as_mut().unwrap().stake = Stake(100);
+        }
         let view = if holding == Recovery { View::RECOVERY } else { View(1) };
         let proof = (holding != NoProof).then(|| cluster.ledger.create_proof(configuration, view));
         let fault = Fault::rewrite_replies(move |_, reply| match reply {
@@ -39,6 +44,21 @@ fn get_holding(proofs: &[ConfigurationProof]) -> Holding {
     proofs.first().map_or(NoProof, |proof| if proof.is_recovery() { Recovery } else { Update })
 }
 
+/// Returns what a new client then knows, and what it has stored.
+async fn fetch_from_first_validator(holdings: [Holding; 4]) -> (Holding, Holding) {
+    let (mut cluster, directory) = (start_cluster(holdings).await, tempfile::tempdir().unwrap());
+    let store = CheckpointStore(directory.path().to_owned());
+    cluster.config.checkpoint_store = Some(store.clone());
+    let client = cluster.create_client();
+    let source = cluster.config.endpoints[0].clone();
+    let failures = client.share_configurations().fetch_from_endpoints(vec![source]).await;
+    assert_eq!(failures, Vec::<String>::new());
+    let stored = store.extend_context(ChainContext::clone(client.get_context())).unwrap();
+    let known = get_holding(client.get_known_configurations().get_proofs());
+    let stored = get_holding(stored.get_checkpoint_proofs());
+    (known, stored)
+}
+
 #[tokio::test]
 async fn a_client_checks_the_proof_of_one_validator_against_the_others() {
     for (holdings, expected_known, expected_stored) in [
@@ -52,19 +72,16 @@ async fn a_client_checks_the_proof_of_one_validator_against_the_others() {
         ([Update, Update, Down, Down], Update, Update),
         ([Update, Down, Down, Down], Update, NoProof),
     ] {
-        let (mut cluster, directory) =
-            (start_cluster(holdings).await, tempfile::tempdir().unwrap());
-        let store = CheckpointStore(directory.path().to_owned());
-        cluster.config.checkpoint_store = Some(store.clone());
-        let client = cluster.create_client();
-        let source = cluster.config.endpoints[0].clone();
-        let failures = client.share_configurations().fetch_from_endpoints(vec![source]).await;
-        assert_eq!(failures, Vec::<String>::new());
-        let stored = store.extend_context(ChainContext::clone(client.get_context())).unwrap();
-        let known = get_holding(client.get_known_configurations().get_proofs());
-        let stored = get_holding(stored.get_checkpoint_proofs());
+        let (known, stored) = fetch_from_first_validator(holdings).await;
         assert_eq!((known, stored), (expected_known, expected_stored), "{holdings:?}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the discarded update is stored")]
+async fn known_issue_a_discarded_update_that_gives_its_holder_a_quorum_is_stored() {
+    let (_, stored) = fetch_from_first_validator([StakeUpdate, Recovery, Recovery, Recovery]).await;
+    assert!(stored != Update, "the discarded update is stored");
 }
 
 #[tokio::test]
