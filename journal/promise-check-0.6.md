@@ -190,3 +190,10 @@ The counts are from the 13 runs and 3 scenarios. Those of B4's alternating fault
 6. **Liveness is judged only in part.** It is not judged during an update, a recovery or a switch, nor before a restarted validator listens. A bid's refusal is judged only from 2.5 s after its validator has rejoined a quorum. Most closes were `partial`, because restarts were frequent.
 7. **The model is partial.** It takes funds, credit and the collections of defaulted loans from the events. In runs with a halt, it does not require a short borrower to default. Every recovery had enough intact logs or a complete archive, so none discarded a block.
 8. **The scale is small.** All processes shared one host and its clock, which was also the reference. A power loss tore no sector. Nothing here covers 64 validators, the reference load or an overload.
+
+## A second record
+
+Another independent model tester ran that suite on a963b787 with new seeds, and nine more records with 1 to 6 validators. A new market model checked 3,070 auctions and 2,210 loans, except for funds during grace periods.
+No certified transaction was lost or moved, and no amount was wrong. C3 failed once, through alternating one-way partitions. Commit gaps of up to 10 s appeared on overloaded cores, and not in the four records that were repeated.
+
+It found [a partition that loses a bid](bug-partition-below-close-threshold.md) and a priority inversion of the threads that open bids. No such record was made after their fixes.

@@ -245,6 +245,21 @@ fn a_bid_counts_if_a_partition_leaves_its_validators_too_little_stake_for_a_bloc
     assert_only_allowed_failures(&simulate_seeds(&scenario, 1..5), &[]);
 }
 
+#[test]
+#[should_panic(expected = "fails missed_accepted_bid_count")]
+fn known_issue_a_partition_into_three_groups_makes_an_accepted_bid_late() {
+    let path = "tests/stalls/bid-in-one-of-three-groups.toml";
+    let check = "missed_accepted_bid_count";
+    assert_no_seed_fails(path, &[check], &[(check, 1.0)]);
+}
+
+#[test]
+#[should_panic(expected = "fails extension_count")]
+fn known_issue_an_auction_whose_creation_is_in_flight_at_a_shared_cutoff_is_not_extended() {
+    let path = "tests/stalls/creation-in-flight-at-shared-cutoff.toml";
+    assert_no_seed_fails(path, &["extension_count"], &[]);
+}
+
 /// A cheaper run with the failure of `resized_slow::bids-after-pause-on-slow-links`.
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
