@@ -84,6 +84,8 @@ The third tester replaced one proof of a store by a recovery that retired keys h
 
 **The discarded update gives its holder a quorum of the stake.** The comparison counts stake in the set that the unconfirmed proof names, so the holder confirms itself. The same tester saw an archive store it in 2 of 19 runs:
 `known_issue_a_discarded_update_that_gives_its_holder_a_quorum_is_stored`. Counting the earlier set too was not built. It would give validators whose stake has been reduced their old weight against a new client.
+Over `f` stake suffices if the others do not answer within 3 s. Another tester showed that over HTTP with answers after 4 s, in 4 of 4 runs; before the limit of 3 s, that client waited and followed the recovery.
+Not storing a proof after that limit was rejected, because every command would then wait 3 s for as long as those validators hang. Only the tester's script covers this variant.
 
 In the two other cases, two histories that require opposite actions give the program the same input.
 

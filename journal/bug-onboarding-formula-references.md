@@ -32,7 +32,7 @@ Until the switch, the table now refuses every reference that is a number. Refusi
 ## The error's advice paid twice
 
 An independent model tester of this fix followed its message. Release 0.5.0 had issued a row under the literal text `="FW-17"`, the new message said to write the plain reference, and that counted as a new payment.
-Both messages now say first to remove a row that an earlier run has issued. `a_bad_row_is_named_before_anything_is_sent` checks that. The ledger cannot link the two spellings, so an operator who ignores the message still pays twice.
+Both messages now say first to remove a row that an earlier run has issued, as the issuer's statement shows. The first wording named the member's statement, which the issuer cannot read. `a_bad_row_is_named_before_anything_is_sent` checks that. The ledger cannot link the two spellings, so an operator who ignores the message still pays twice.
 
 ## What is open
 

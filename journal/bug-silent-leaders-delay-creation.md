@@ -35,6 +35,7 @@ A close with votes also lengthens a recovery, because its block needs a certific
 
 With 22 validators, two seeds' gaps grew by 0.7 s, and the mean by 0.08 s. The four bids that are still late were not traced.
 The run with 64 was a known failure whose gap was bounded at 6 s. That limit is now an expected failure too, with a bound of 8 s.
+An independent model tester ran 40, 16 and 8 new seeds with 8, 22 and 64 validators. Gaps over 6 s occurred in 0, 1 and 0 of them, both before and after. `recovery` failed in 12, 6 and 0 before, and 14, 6 and 0 after.
 
 **What remains.** A bid is still late if the delayed creation shares its cutoff with another delayed one that can be extended or voided, as [in an outage](bug-void-auction-makes-later-bids-late.md#what-is-open).
 

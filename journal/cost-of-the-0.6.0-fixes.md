@@ -45,7 +45,7 @@ A third comparison ran 55bca27a, which has the fixes of stalls, the second set o
 
 No difference exceeds that noise, and only the last pair is undisturbed. In it the reference load took 7% more CPU time. With 16 validators and the data in memory, the runs show neither the probes of 24 or more validators nor the cost of the log frames on a disk.
 
-The last comparison ran fa8d5572, which has every fix of the release. Other guests disturbed the first run of 0.5.0:
+The last comparison ran fa8d5572. Later fixes changed clients, archives, votes during outages and the threads that open bids. Other guests disturbed the first run of 0.5.0:
 
 | Figure, in the order of the runs | 0.5.0 | fa8d5572 |
 | --- | --- | --- |

@@ -29,7 +29,7 @@ pub fn parse_reference(text: &str) -> Result<String> {
 }
 
 /// Earlier releases accepted these references, and a corrected one would count as a new payment.
-const REMOVAL_ADVICE: &str = "If the account's statement shows that an earlier run has issued \
+const REMOVAL_ADVICE: &str = "If the issuer's statement shows that an earlier run has issued \
                               this row, remove the row. Otherwise";
 
 /// Refuses every form in which a spreadsheet saves a number or a date, except plain digits. So a
