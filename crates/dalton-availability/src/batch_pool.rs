@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use dalton_types::replica::get_listing_limit;
+use dalton_replica::get_listing_limit;
 use dalton_types::{
     Application, Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId, CheckedBatch,
     Height, MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, OwnerBuckets, RequestedCutoff, Timestamp,

@@ -23,7 +23,7 @@ mod send_queues;
 mod timely_bids;
 mod timing;
 
-use dalton_types::replica::Output;
+use dalton_replica::Output;
 
 pub use self::batch_builder::{AdmissionClass, UNKNOWN_CUTOFF_MS};
 pub use self::batch_exchange::fetching::MAX_REQUESTED_BATCH_COUNT;
@@ -32,8 +32,8 @@ pub use self::batch_pool::{BatchPool, VoteKind};
 pub use self::message::{Message, StoredBlock, get_batch_priority};
 
 /// The shared state, with an output for this crate's messages.
-pub type Environment = dalton_types::replica::Environment<dyn Output<Message>>;
-type Action = dalton_types::replica::Action<Message>;
+pub type Environment = dalton_replica::Environment<dyn Output<Message>>;
+type Action = dalton_replica::Action<Message>;
 
 #[cfg(test)]
 mod testing {

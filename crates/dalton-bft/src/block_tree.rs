@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dalton_types::replica::PendingBlock;
+use dalton_replica::PendingBlock;
 use dalton_types::{
     Batch, BlockBody, BlockEvents, BlockHeader, ChainContext, Derivation, Digest, Height, Proposal,
     TransactionResult,

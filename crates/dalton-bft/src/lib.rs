@@ -13,8 +13,8 @@
 //! | [`safety`] | An honest validator prepares one chain in a view, never returns to an earlier view, and holds a block's prepare certificate before it signs the commit vote |
 //! | [`VoteTallies`] | A certificate has valid votes for one target from a quorum |
 //! | [`StartView::is_justified`] | A view starts at the highest certificate that a quorum reports |
-//! | [`dalton_types::replica::Outbox`] | A vote is sent only once the state that it depends on is durable |
-//! | [`dalton_types::replica::Participation`] | A validator that lost its log signs nothing until a later epoch |
+//! | [`dalton_replica::Outbox`] | A vote is sent only once the state that it depends on is durable |
+//! | [`dalton_replica::Participation`] | A validator that lost its log signs nothing until a later epoch |
 //!
 //! So the blocks certified in one view lie on one chain. If a block commits, every later quorum
 //! reports a certificate that is at least that block's, and by induction every later view extends it.
@@ -37,7 +37,7 @@ pub mod testing;
 mod timing;
 mod view_synchronizer;
 
-use dalton_types::replica::Output;
+use dalton_replica::Output;
 
 pub use self::block_tree::{BlockTree, ExecutedBlock, ProposalId};
 pub use self::chain_state::{ChainState, MAX_PROPOSAL_WINDOW_BYTES};
@@ -47,4 +47,4 @@ pub use self::tally::{TallyOutcome, VoteTallies};
 pub use self::view_synchronizer::{ViewChangeReason, ViewSynchronizer};
 
 /// The shared state, with an output for this crate's messages.
-pub type Environment = dalton_types::replica::Environment<dyn Output<Message>>;
+pub type Environment = dalton_replica::Environment<dyn Output<Message>>;

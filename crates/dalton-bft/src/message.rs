@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::replica::{NewViewContent, Status};
+use dalton_replica::{NewViewContent, Status};
 use dalton_types::{
     ChainContext, Phase, QuorumCertificate, Signature, ValidatorIndex, View, VoteTarget,
 };

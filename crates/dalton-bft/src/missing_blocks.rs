@@ -1,6 +1,6 @@
 //! The blocks that a certificate or the start of a view names, and that the block tree lacks.
 
-use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH, Timer};
+use dalton_replica::{ChainView, MAX_EXECUTION_DEPTH, Timer};
 use dalton_types::{Application, Digest, Height};
 
 use crate::Environment;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::replica::{Action, Identity, OwnedEnvironment, Participation, Status};
+use dalton_replica::{Action, Identity, OwnedEnvironment, Participation, Status};
 use dalton_types::testing::{GENESIS_TIME_MS, StubApplication, TestChain};
 use dalton_types::*;
 

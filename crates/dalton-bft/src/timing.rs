@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-pub use dalton_types::replica::timing::*;
+pub use dalton_replica::timing::*;
 
 // View timeouts
 

@@ -6,7 +6,7 @@
 //! Such blocks hold only what that validator has, so it never lags behind them. A validator whose streams
 //! have stalled therefore also passes a few closes. Their blocks hold the batches that it lacks.
 
-use dalton_types::replica::ChainView;
+use dalton_replica::ChainView;
 use dalton_types::{Height, MonotonicTime, Timestamp, ValidatorIndex};
 
 use crate::Environment;

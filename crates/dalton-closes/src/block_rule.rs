@@ -35,9 +35,9 @@
 //!    that close or a later one, rule 1 ignores the windows of the votes from that close on. If there is
 //!    such a vote, the certificate must cover every close up to the median.
 
+use dalton_replica::schedule::Schedule;
+pub use dalton_replica::schedule::iter_cutoff_closes;
 pub use dalton_types::Derivation;
-use dalton_types::replica::schedule::Schedule;
-pub use dalton_types::replica::schedule::iter_cutoff_closes;
 use dalton_types::{
     BlockVotes, ChainContext, MAX_CUTOFF_CERTIFICATES_PER_BLOCK, RulesVersion, Skip,
     SkipCertificate, TimeReading, TimeVoteSet, Timestamp, ValidatorMask, VotePin,

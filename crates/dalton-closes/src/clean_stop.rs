@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::replica::log_invalid_message;
+use dalton_replica::log_invalid_message;
 use dalton_types::{AuctionId, Nonce, Stake, Timestamp, ValidatorIndex, ValidatorMask};
 
 use crate::{Environment, Message};

@@ -1,6 +1,6 @@
 //! Which time votes make the next block, and so its time and its batches.
 //!
-//! At each close of the [schedule](dalton_types::replica::schedule), [`TimeVoter`] signs a clock
+//! At each close of the [schedule](dalton_replica::schedule), [`TimeVoter`] signs a clock
 //! reading and the batches that this validator holds. The leader's [`Proposer`] selects a quorum of
 //! those votes, and [`block_rule`] says which selections are valid. It passes a close without a quorum
 //! with the skips of the [`SkipTable`]. A cutoff's close has the extra round of [`cutoff`].
@@ -19,7 +19,7 @@ mod time_voter;
 mod timing;
 mod window;
 
-use dalton_types::replica::Output;
+use dalton_replica::Output;
 
 pub use self::abstention::Abstention;
 pub use self::clean_stop::{CleanStop, ProcessMessage, ProcessRegistry};
@@ -31,7 +31,7 @@ pub use self::time_voter::TimeVoter;
 pub use self::window::WindowPolicy;
 
 /// The shared state, with an output for this crate's messages.
-pub type Environment = dalton_types::replica::Environment<dyn Output<Message>>;
+pub type Environment = dalton_replica::Environment<dyn Output<Message>>;
 
 #[cfg(test)]
 mod testing;

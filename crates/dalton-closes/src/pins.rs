@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use dalton_types::replica::BatchLookup;
+use dalton_replica::BatchLookup;
 use dalton_types::{Application, BatchId, Timestamp, Transaction};
 
 /// Returns each bid in `batch_ids` whose cutoff is in `period_ms` and cannot be extended, with that cutoff.

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::replica::{ChainView, Timer, log_invalid_message};
+use dalton_replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{
     ChainContext, Skip, SkippedCloses, TimeVoteError, Timestamp, ValidatorIndex, ValidatorMask,
     VotePin,

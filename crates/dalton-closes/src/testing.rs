@@ -1,7 +1,7 @@
 //! Helpers of the unit tests.
 
 use dalton_bft::testing::get_time;
-use dalton_types::replica::ChainView;
+use dalton_replica::ChainView;
 use dalton_types::{Skip, SkippedCloses, ValidatorIndex};
 
 use crate::{SkipList, TimeVoter};

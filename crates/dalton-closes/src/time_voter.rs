@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use dalton_types::replica::Identity;
-use dalton_types::replica::schedule::Schedule;
+use dalton_replica::Identity;
+use dalton_replica::schedule::Schedule;
 use dalton_types::{BatchId, CUTOFF_GUARD_MS, TimeReading, TimeVote, TimeVoteSet, Timestamp};
 
 use crate::block_rule::is_punctual;

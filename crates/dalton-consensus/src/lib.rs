@@ -15,16 +15,16 @@ mod timing;
 pub use dalton_availability::{AdmissionClass, StoredBlock, UNKNOWN_CUTOFF_MS, dissemination};
 pub use dalton_bft::{NewView, NewViewSignature, StartView, get_leader};
 pub use dalton_closes::{CloseMessage, block_rule, cutoff};
+pub use dalton_replica::{Hello, Identity, NewViewContent, Status, Suspicion, schedule};
 pub use dalton_types::Priority;
-pub use dalton_types::replica::{Hello, Identity, NewViewContent, Status, Suspicion, schedule};
 
 pub use self::contact_probes::{ContactProbe, ProbeId, RoundReport};
 pub use self::message::Message;
 pub use self::replica::{Handover, Replica};
 
 /// A state machine that embeds a replica supplies its own message type `M` and task type `T`.
-pub type Action<M = Message, T = std::convert::Infallible> = dalton_types::replica::Action<M, T>;
-type Environment = dalton_types::replica::OwnedEnvironment<Message>;
+pub type Action<M = Message, T = std::convert::Infallible> = dalton_replica::Action<M, T>;
+type Environment = dalton_replica::OwnedEnvironment<Message>;
 
 /// Returns the reason with which a validator halts if a recovery has discarded its block at `height`.
 pub fn describe_discarded_block(height: dalton_types::Height) -> String {

@@ -9,7 +9,7 @@ use dalton_availability::{StoredBlock, get_batch_priority};
 use dalton_bft::{NewView, StartView};
 use dalton_closes::cutoff::CutoffMessage;
 use dalton_closes::{CloseMessage, ProcessMessage};
-use dalton_types::replica::{Hello, Status};
+use dalton_replica::{Hello, Status};
 use dalton_types::{
     Batch, BatchId, Digest, Epoch, Height, Priority, Proposal, QuorumCertificate, Signature,
     SignedBatchId, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask, View, Vote,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use dalton_availability::fetcher::{Claim, Demand, FetchItem, FetchPriority, Fetcher};
 use dalton_bft::{ChainState, ProposalId};
-use dalton_types::replica::{
+use dalton_replica::{
     ChainView, MAX_EXECUTION_DEPTH, MAX_LAG_BLOCKS, MAX_PIPELINE_DEPTH, log_invalid_message,
 };
 use dalton_types::{

@@ -14,7 +14,7 @@ struct Fixture {
     replica: Replica<StubApplication>,
     logged_state: VotingState,
     /// While this is set, execution jobs wait in it.
-    held_jobs: Option<Vec<dalton_types::replica::ExecutionJob>>,
+    held_jobs: Option<Vec<dalton_replica::ExecutionJob>>,
 }
 
 impl Fixture {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_types::replica::ExecutionJob;
+use dalton_replica::ExecutionJob;
 use dalton_validator::Event;
 
 use crate::NodeError;

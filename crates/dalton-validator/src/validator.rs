@@ -195,7 +195,7 @@ impl Validator {
     }
 
     /// Returns the latest consensus status of each reachable validator, this one included.
-    pub fn list_statuses(&self) -> Vec<(ValidatorIndex, dalton_types::replica::Status)> {
+    pub fn list_statuses(&self) -> Vec<(ValidatorIndex, dalton_replica::Status)> {
         self.replica.list_statuses()
     }
 

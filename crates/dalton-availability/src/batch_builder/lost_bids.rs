@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use dalton_types::replica::ChainView;
+use dalton_replica::ChainView;
 use dalton_types::{Application, AuctionId, Timestamp, Transaction};
 
 #[derive(Debug, Default)]

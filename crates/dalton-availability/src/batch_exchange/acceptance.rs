@@ -5,7 +5,7 @@ mod tests;
 
 use std::time::Duration;
 
-use dalton_types::replica::{ChainView, Timer};
+use dalton_replica::{ChainView, Timer};
 use dalton_types::{
     Application, BID_SLOT_WINDOW_MS, CUTOFF_GUARD_MS, MIN_CUTOFF_NOTICE_MS, Refusal, Stake,
     Timestamp, Transaction,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::replica::{ChainView, MAX_LAG_BLOCKS};
+use dalton_replica::{ChainView, MAX_LAG_BLOCKS};
 use dalton_types::{
     Batch, BatchId, Digest, Height, MonotonicTime, TimeVoteSet, Timestamp, ValidatorIndex,
     ValidatorMask,

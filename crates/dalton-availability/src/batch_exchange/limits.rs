@@ -1,6 +1,6 @@
 //! Applying the committed budgets to own batches, received ones and their verification.
 
-use dalton_types::replica::ChainView;
+use dalton_replica::ChainView;
 use dalton_types::{Application, BID_SLOT_WINDOW_MS, BatchId, SlotKind, Timestamp};
 
 use super::BatchExchange;

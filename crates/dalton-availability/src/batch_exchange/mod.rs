@@ -23,8 +23,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use dalton_replica::ChainView;
 use dalton_types::Derivation;
-use dalton_types::replica::ChainView;
 use dalton_types::{
     Application, Batch, BatchId, BlockHeader, BlockRecord, ChainContext, MonotonicTime,
     OwnerBudgets, SlotKind, Timestamp, ValidatorIndex, ValidatorMask,

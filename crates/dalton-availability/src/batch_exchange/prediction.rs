@@ -4,7 +4,7 @@
 //! for it would time out and keep a validator from catching up. The buckets follow from batch ids
 //! alone, so the prediction is exact unless the configuration changes or the pending blocks fork.
 
-use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH};
+use dalton_replica::{ChainView, MAX_EXECUTION_DEPTH};
 use dalton_types::{Application, Height, OwnerBudgets, Timestamp};
 
 use super::BatchExchange;

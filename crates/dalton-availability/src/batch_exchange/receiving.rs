@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_types::replica::{ChainView, MAX_EXECUTION_DEPTH, log_invalid_message};
+use dalton_replica::{ChainView, MAX_EXECUTION_DEPTH, log_invalid_message};
 use dalton_types::{Batch, MonotonicTime, Signature, SignedBatchId, ValidatorIndex, ValidatorMask};
 
 use super::BatchExchange;

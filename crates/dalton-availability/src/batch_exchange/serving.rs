@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dalton_types::replica::{ChainView, log_invalid_message};
+use dalton_replica::{ChainView, log_invalid_message};
 use dalton_types::{BatchId, Height, ValidatorIndex};
 
 use super::BatchExchange;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use dalton_types::replica::{ChainView, log_invalid_message};
+use dalton_replica::{ChainView, log_invalid_message};
 use dalton_types::{
     Application, BatchId, ChainContext, Evidence, MAX_VALIDATOR_COUNT, MonotonicTime, Parameters,
     SignedBatchId, Timestamp, ValidatorIndex,

@@ -1,6 +1,6 @@
 //! The interface to the proposer.
 
-use dalton_types::replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment};
+use dalton_replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment};
 use dalton_types::{
     BatchId, BlockHeader, ChainContext, Derivation, Height, TimeVoteSet, Transaction,
     ValidatorIndex,

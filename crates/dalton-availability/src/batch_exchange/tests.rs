@@ -1,5 +1,5 @@
 use dalton_bft::testing::get_time;
-use dalton_types::replica::SlotReservation;
+use dalton_replica::SlotReservation;
 use dalton_types::*;
 
 use super::*;
@@ -321,7 +321,7 @@ fn many_repeated_bids_leave_in_small_batches_well_before_the_cutoff() {
         harness.set_time(now_ms);
         let Harness { env, chain, .. } = harness;
         batches.update_allowances(env, chain);
-        if env.timers.take_if_due(replica::Timer::FlushBids, env.now.monotonic) {
+        if env.timers.take_if_due(dalton_replica::Timer::FlushBids, env.now.monotonic) {
             batches.handle_bid_timer(env, chain);
         }
     }

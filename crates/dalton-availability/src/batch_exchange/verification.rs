@@ -12,7 +12,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::replica::{ChainView, PendingBlock, Timer, log_invalid_message};
+use dalton_replica::{ChainView, PendingBlock, Timer, log_invalid_message};
 use dalton_types::{
     BID_SLOT_WINDOW_MS, Batch, BatchId, BlockBatch, BlockRecord, CheckedBatch, Digest,
     MonotonicTime, RequestedCutoff, Stake, Timestamp, ValidatorIndex, ValidatorMask,

@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use dalton_types::replica::log_invalid_message;
+use dalton_replica::log_invalid_message;
 use dalton_types::{Batch, MonotonicTime, ValidatorIndex, ValidatorMask};
 
 use super::limits::MIN_CHARGE_BYTES;

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::replica::{Timer, log_invalid_message};
+use dalton_replica::{Timer, log_invalid_message};
 use dalton_types::{MonotonicTime, ValidatorIndex};
 
 use super::message::MAX_REQUESTED_CHUNK_COUNT;

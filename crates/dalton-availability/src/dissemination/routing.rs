@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 
-use dalton_types::replica::Peers;
+use dalton_replica::Peers;
 use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex, ValidatorMask};
 
 use super::{ChunkId, Dissemination, StreamKind};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_types::replica::Timer;
+use dalton_replica::Timer;
 use dalton_types::{
     Batch, LinkStatus, MonotonicTime, Signature, SignedBatchId, Transaction, ValidatorMask,
 };

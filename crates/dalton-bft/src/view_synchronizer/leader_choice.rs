@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dalton_types::replica::schedule::iter_cutoff_closes;
-use dalton_types::replica::{ChainView, MAX_LAG_BLOCKS, Status, Suspicion};
+use dalton_replica::schedule::iter_cutoff_closes;
+use dalton_replica::{ChainView, MAX_LAG_BLOCKS, Status, Suspicion};
 use dalton_types::{Application, MonotonicTime, ValidatorIndex, ValidatorMask, View};
 
 use super::connectivity::{are_link_reports_decisive, hears_quorum, is_leader_connected};

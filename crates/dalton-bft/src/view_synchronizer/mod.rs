@@ -19,7 +19,7 @@ mod view_start;
 
 use std::time::Duration;
 
-use dalton_types::replica::{ChainView, Status, Suspicion, Timer};
+use dalton_replica::{ChainView, Status, Suspicion, Timer};
 use dalton_types::{
     Application, BlockRecord, CommittedBlock, Epoch, MonotonicTime, Operation, Timestamp,
     ValidatorIndex, ValidatorMask, View,

@@ -4,8 +4,8 @@
 //! Byzantine leader would use up the recovery time. Until a block commits on time, each step therefore has a
 //! deadline of its own. These end once an honest leader may have missed one, so liveness does not depend on them.
 
-use dalton_types::replica::ChainView;
-use dalton_types::replica::schedule::iter_cutoff_closes;
+use dalton_replica::ChainView;
+use dalton_replica::schedule::iter_cutoff_closes;
 use dalton_types::{Application, Height, MonotonicTime, Timestamp, ValidatorIndex};
 
 use super::ViewSynchronizer;

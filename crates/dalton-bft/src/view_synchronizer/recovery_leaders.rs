@@ -4,7 +4,7 @@
 //! failed view, validators request the first usable recovery leader. If that one fails too, the usual
 //! order and the other recovery leaders alternate, and liveness never depends on the list.
 
-use dalton_types::replica::ChainView;
+use dalton_replica::ChainView;
 use dalton_types::{Application, Height, View};
 
 use super::connectivity::is_leader_connected;

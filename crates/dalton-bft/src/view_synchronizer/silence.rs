@@ -3,7 +3,7 @@
 //! A leader sends a keepalive at every tick. The timeout is far below any safe bound on a network
 //! delay, so its result is only a [`crate::Suspicion`].
 
-use dalton_types::replica::Peers;
+use dalton_replica::Peers;
 use dalton_types::{MonotonicTime, ValidatorIndex};
 
 use crate::timing::{

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use dalton_types::replica::{Suspicion, Timer};
+use dalton_replica::{Suspicion, Timer};
 use dalton_types::{Application, MonotonicTime, Timestamp, ValidatorIndex};
 
 use super::{ViewChangeReason, ViewSynchronizer};

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use dalton_types::replica::NewViewContent;
+use dalton_replica::NewViewContent;
 use dalton_types::*;
 
 use super::*;

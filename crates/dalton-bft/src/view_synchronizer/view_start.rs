@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dalton_types::replica::{NewViewContent, log_invalid_message};
+use dalton_replica::{NewViewContent, log_invalid_message};
 use dalton_types::{Application, LogEntry, QuorumCertificate, ValidatorIndex, ValidatorMask, View};
 
 use super::ViewSynchronizer;

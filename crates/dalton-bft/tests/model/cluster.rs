@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use dalton_bft::safety::VotingRules;
 use dalton_bft::{NewViewSignature, StartView};
-use dalton_types::replica::Participation;
+use dalton_replica::Participation;
 use dalton_types::testing::TestChain;
 use dalton_types::{
     ChainContext, Phase, Signature, SignatureCheck, SignatureScheme, ValidatorIndex, View,

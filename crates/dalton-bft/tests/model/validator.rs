@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use dalton_bft::safety::VotingRules;
-use dalton_types::replica::Participation;
+use dalton_replica::Participation;
 use dalton_types::{Phase, QuorumCertificate, VotingState};
 
 use crate::blocks::{BlockId, GENESIS, Kind, Round, Target, Tree};

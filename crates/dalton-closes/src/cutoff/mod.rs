@@ -21,8 +21,8 @@ mod vote_store;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dalton_types::replica::schedule::iter_cutoff_closes;
-use dalton_types::replica::{BatchSource, ChainView, Identity, OwnedEnvironment, Timer};
+use dalton_replica::schedule::iter_cutoff_closes;
+use dalton_replica::{BatchSource, ChainView, Identity, OwnedEnvironment, Timer};
 use dalton_types::{
     BatchId, BidStatement, ChainContext, CutoffCertificate, MAX_CUTOFF_CERTIFICATES_PER_BLOCK,
     MissingContent, MissingStatement, SignedBatchId, TimeReading, Timestamp, ValidatorIndex,

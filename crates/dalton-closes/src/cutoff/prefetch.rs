@@ -12,10 +12,8 @@
 
 use std::time::Duration;
 
+use dalton_replica::{BatchLookup, BatchSource, ChainView, MAX_EXECUTION_DEPTH, OwnedEnvironment};
 use dalton_types::Derivation;
-use dalton_types::replica::{
-    BatchLookup, BatchSource, ChainView, MAX_EXECUTION_DEPTH, OwnedEnvironment,
-};
 use dalton_types::{
     BatchId, ChainContext, CutoffCertificate, MonotonicTime, SignedBatchId, TimeVoteSet, Timestamp,
 };

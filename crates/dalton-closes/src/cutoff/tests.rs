@@ -4,8 +4,8 @@ mod peer_limits;
 
 use std::collections::BTreeSet;
 
+use dalton_replica::{Action, OwnedEnvironment, Participation, Status};
 use dalton_types::Derivation;
-use dalton_types::replica::{Action, OwnedEnvironment, Participation, Status};
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 use dalton_types::*;
 

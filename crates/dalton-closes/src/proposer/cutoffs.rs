@@ -1,7 +1,7 @@
 //! Adding the certificates that a selected quorum needs.
 
+use dalton_replica::{BatchSource, ChainView, OwnedEnvironment};
 use dalton_types::Derivation;
-use dalton_types::replica::{BatchSource, ChainView, OwnedEnvironment};
 use dalton_types::{BlockHeader, BlockVotes};
 
 use crate::Message;

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dalton_types::replica::{BatchLookup, ChainView, Timer, log_invalid_message};
+use dalton_replica::{BatchLookup, ChainView, Timer, log_invalid_message};
 use dalton_types::{MonotonicTime, TimeVoteSet, Timestamp, ValidatorIndex, ValidatorMask};
 
 use super::Proposer;

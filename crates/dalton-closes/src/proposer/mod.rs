@@ -14,7 +14,7 @@ mod withholding;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_types::replica::{
+use dalton_replica::{
     BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer, log_invalid_message,
 };
 use dalton_types::{

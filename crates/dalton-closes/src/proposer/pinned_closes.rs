@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use dalton_types::replica::schedule::iter_cutoff_closes;
-use dalton_types::replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer};
+use dalton_replica::schedule::iter_cutoff_closes;
+use dalton_replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer};
 use dalton_types::{
     BatchId, BlockHeader, BlockVotes, CUTOFF_GUARD_MS, CloseStatus, CutoffCertificate, Derivation,
     Digest, RulesVersion, Timestamp, Transaction, VotePin,

@@ -8,10 +8,10 @@
 
 use std::time::Duration;
 
-use dalton_types::Derivation;
-use dalton_types::replica::{
+use dalton_replica::{
     BatchLookup, BatchSource, ChainView, MAX_PIPELINE_DEPTH, OwnedEnvironment, Timer,
 };
+use dalton_types::Derivation;
 use dalton_types::{
     BatchId, BlockHeader, Height, MonotonicTime, Stake, TimeVoteSet, Timestamp, ValidatorMask,
 };

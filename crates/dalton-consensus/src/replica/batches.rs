@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dalton_availability::dissemination::DisseminationConfig;
 use dalton_availability::{AdmissionClass, BatchArrival};
-use dalton_types::replica::Timer;
+use dalton_replica::Timer;
 use dalton_types::{
     Application, Batch, BatchId, CheckedBatch, CopyId, LinkStatus, MonotonicTime, Refusal,
     Timestamp, Transaction, ValidatorIndex,

@@ -1,7 +1,7 @@
 //! From fetched blocks to pending ones.
 
 use dalton_availability::fetcher::FetchItem;
-use dalton_types::replica::Timer;
+use dalton_replica::Timer;
 use dalton_types::{Application, ValidatorIndex};
 
 use super::Replica;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use dalton_availability::VoteKind;
 use dalton_closes::{Abstention, CloseMessage, list_unextendable_bids};
-use dalton_types::replica::schedule::iter_cutoff_closes;
-use dalton_types::replica::{ChainView, MAX_LAG_BLOCKS, Timer};
+use dalton_replica::schedule::iter_cutoff_closes;
+use dalton_replica::{ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
     Application, BidStatement, CUTOFF_GUARD_MS, CorrectedReading, MonotonicTime, TimeReading,
     TimeVoteSet, Timestamp, ValidatorIndex,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use dalton_availability::MAX_REQUESTED_BATCH_COUNT;
 use dalton_bft::ChainState;
 use dalton_closes::cutoff::{CutoffCertifier, CutoffContext, CutoffMessage, CutoffOutput};
-use dalton_types::replica::{ChainView, Timer, log_invalid_message};
+use dalton_replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{Application, BatchId, Timestamp, ValidatorIndex};
 
 use super::Replica;

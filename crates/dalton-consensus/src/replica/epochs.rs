@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use dalton_bft::safety::VotingRules;
 use dalton_bft::{BlockTree, ProposalId, VoteTallies, get_leader};
-use dalton_types::replica::Status;
-use dalton_types::replica::{ChainView, Participation};
+use dalton_replica::Status;
+use dalton_replica::{ChainView, Participation};
 use dalton_types::{
     Application, BlockHeader, BlockRecord, CommittedBlock, ConfigurationProof, Height, LogEntry,
     Operation, Proposal, ValidatorIndex, VotingState,

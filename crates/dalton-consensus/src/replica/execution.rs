@@ -7,7 +7,7 @@ use dalton_bft::{
     ExecutedBlock, MAX_PROPOSAL_WINDOW_BYTES, ProposalId, ViewChangeReason, get_leader,
 };
 use dalton_closes::block_rule::can_follow_parent;
-use dalton_types::replica::{
+use dalton_replica::{
     ChainView, MAX_EXECUTION_DEPTH, MAX_PIPELINE_DEPTH, Timer, log_invalid_message,
 };
 use dalton_types::{

@@ -4,7 +4,7 @@
 use std::sync::{Arc, mpsc};
 
 use dalton_bft::ProposalId;
-use dalton_types::replica::ExecutionJob;
+use dalton_replica::ExecutionJob;
 use dalton_types::{
     Application, Batch, BlockBody, BlockHeader, BlockInput, BlockOutput, iter_transactions,
     restrict_batches,

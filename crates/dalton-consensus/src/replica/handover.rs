@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_availability::{AdmissionClass, UNKNOWN_CUTOFF_MS};
 use dalton_closes::CleanStop;
-use dalton_types::replica::timing::MAX_OBSERVED_SLOT_LEAD_MS;
+use dalton_replica::timing::MAX_OBSERVED_SLOT_LEAD_MS;
 use dalton_types::{Application, AuctionId, Timestamp, Transaction, ValidatorIndex};
 
 use super::Replica;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use dalton_bft::ProposalId;
-use dalton_types::replica::ChainView;
+use dalton_replica::ChainView;
 use dalton_types::{Application, BATCH_ID_BYTES, BatchId, ValidatorMask, get_encoded_size};
 
 use super::Replica;

@@ -27,7 +27,7 @@ use dalton_availability::{BatchExchange, ReceivedBatch};
 use dalton_bft::{ChainState, StartView, ViewSynchronizer, VoteTallies};
 use dalton_closes::cutoff::CutoffCertifier;
 use dalton_closes::{Abstention, ProcessRegistry, Proposer, SkipTable, TimeVoter};
-use dalton_types::replica::{
+use dalton_replica::{
     ChainView, Identity, MAX_LAG_BLOCKS, Participation, SlotReservation, Status, Timer,
 };
 use dalton_types::{

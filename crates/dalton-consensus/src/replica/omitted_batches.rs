@@ -3,7 +3,7 @@
 //! With the `f` stake of the Byzantine validators and one honest vote that lacks a batch, a leader
 //! can leave it out of every block. The other votes of those blocks show the batch and its holders.
 
-use dalton_types::replica::ChainView;
+use dalton_replica::ChainView;
 use dalton_types::{Application, BatchId, PackedTimeVote, TimeVoteSet, ValidatorMask};
 
 use super::Replica;

@@ -5,7 +5,7 @@
 
 use dalton_availability::VoteKind;
 use dalton_closes::list_unextendable_bids;
-use dalton_types::replica::{BatchLookup, ChainView, MAX_LAG_BLOCKS, Timer};
+use dalton_replica::{BatchLookup, ChainView, MAX_LAG_BLOCKS, Timer};
 use dalton_types::{
     Application, BID_SLOT_WINDOW_MS, BatchId, BidStatement, CUTOFF_GUARD_MS, CorrectedReading,
     CutoffCertificate, MAX_CUTOFF_CERTIFICATES_PER_BLOCK, Stake, TimeReading, Timestamp,

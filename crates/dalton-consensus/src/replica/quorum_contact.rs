@@ -4,7 +4,7 @@
 //! datagrams, which a partition drops, and all validators send them at the same instants. This only
 //! delays commit votes, and agreement does not depend on it.
 
-use dalton_types::replica::Timer;
+use dalton_replica::Timer;
 use dalton_types::{Application, Timestamp, ValidatorIndex, VoteTarget};
 
 use super::Replica;

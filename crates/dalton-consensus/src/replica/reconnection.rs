@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dalton_types::replica::{Hello, Identity, Participation};
+use dalton_replica::{Hello, Identity, Participation};
 use dalton_types::{Application, Phase, Signable, Signature, ValidatorIndex, Vote};
 
 use super::Replica;

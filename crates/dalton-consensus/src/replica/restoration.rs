@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use dalton_types::replica::{ChainView, Timer};
+use dalton_replica::{ChainView, Timer};
 use dalton_types::{Application, BlockRecord, Height, ValidatorIndex};
 
 use super::Replica;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dalton_bft::{NewView, ProposalId, StartView, get_leader};
-use dalton_types::replica::{Status, Timer};
+use dalton_replica::{Status, Timer};
 use dalton_types::{Application, ValidatorIndex, View};
 
 use super::Replica;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dalton_bft::{ProposalId, TallyOutcome, ViewChangeReason};
-use dalton_types::replica::{ChainView, Timer, log_invalid_message};
+use dalton_replica::{ChainView, Timer, log_invalid_message};
 use dalton_types::{
     Application, Evidence, LogEntry, Phase, Proposal, QuorumCertificate, ValidatorIndex, Vote,
     VoteContent, VoteTarget,

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dalton_bft::testing::get_time;
+use dalton_replica::SlotReservation;
 use dalton_types::Derivation;
-use dalton_types::replica::SlotReservation;
 use dalton_types::testing::TestChain;
 use dalton_types::*;
 use proptest::prelude::*;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_bft::testing::{get_time, read_clock};
-use dalton_types::replica::{Identity, OwnedEnvironment, Participation, Status, Timer};
+use dalton_replica::{Identity, OwnedEnvironment, Participation, Status, Timer};
 use dalton_types::testing::TestChain;
 use dalton_types::*;
 

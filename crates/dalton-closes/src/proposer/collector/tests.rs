@@ -1,4 +1,4 @@
-use dalton_types::replica::get_listing_limit;
+use dalton_replica::get_listing_limit;
 use dalton_types::testing::{TestChain, derive_key};
 use dalton_types::{Digest, MAX_LISTED_BATCHES_PER_OWNER, Signer, TimeVote};
 

@@ -6,8 +6,9 @@
 
 use std::collections::VecDeque;
 
-use super::timing::{BID_SLOT_RESERVATION_MS, RESERVATION_RENEWAL_MS, SLOT_RESERVATION_MS};
-use crate::{CorrectedReading, SlotKind, Timestamp};
+use dalton_types::{CorrectedReading, SlotKind, Timestamp};
+
+use crate::timing::{BID_SLOT_RESERVATION_MS, RESERVATION_RENEWAL_MS, SLOT_RESERVATION_MS};
 
 /// A stalled disk gets no further entries for the reservation alone.
 const MAX_PENDING_RENEWAL_COUNT: usize = 16;

@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
-use super::timing::{
+use dalton_types::MonotonicTime;
+
+use crate::timing::{
     MAX_OVERLOAD_MEMORY, OVERLOAD_DELAY, TICK_INTERVAL, UPLINK_QUEUE_DELAY, UPLINK_QUEUE_MEMORY,
 };
-use crate::MonotonicTime;
 
 /// A stall or a short partition delays fewer ticks in a row.
 const MIN_DELAYED_TICK_COUNT: u32 = 3;

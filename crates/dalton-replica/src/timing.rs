@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A clock reading belongs to a close only if it is less than this after it.
-pub const READING_WINDOW_MS: u64 = crate::CUTOFF_GUARD_MS;
+pub const READING_WINDOW_MS: u64 = dalton_types::CUTOFF_GUARD_MS;
 
 // Flushing batches
 

@@ -1,10 +1,11 @@
 //! What a proposer needs from the holder of the batches.
 
-use super::{ChainView, OwnedEnvironment};
-use crate::{
+use dalton_types::{
     BATCH_ID_BYTES, BatchId, BlockHeader, ChainContext, Derivation, Height,
     MAX_LISTED_BATCHES_PER_OWNER, TimeVoteSet, Transaction, ValidatorIndex,
 };
+
+use crate::{ChainView, OwnedEnvironment};
 
 /// What the honest validators' votes may take of a proposal, which must fit a control frame.
 const MAX_HONEST_PROPOSAL_BYTES: usize = 15 << 19;

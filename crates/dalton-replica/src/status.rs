@@ -1,8 +1,9 @@
 //! What a validator tells its peers about itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{Domain, Epoch, Height, Signable, Signature, ValidatorMask, View, Vote, VoteTarget};
+use dalton_types::{
+    Domain, Epoch, Height, Signable, Signature, ValidatorMask, View, Vote, VoteTarget,
+};
 
 /// The first message on a link: the newest votes that the sender holds from the recipient, which
 /// compares them with its log to detect a rolled-back disk.

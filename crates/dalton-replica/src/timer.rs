@@ -1,6 +1,6 @@
 //! All of the replica's timers, except the close, which has its own thread.
 
-use crate::MonotonicTime;
+use dalton_types::MonotonicTime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timer {

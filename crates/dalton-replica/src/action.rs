@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::ExecutionJob;
-use crate::{Batch, BatchId, CommittedBlock, Height, LogEntry, ValidatorIndex};
+use dalton_types::{Batch, BatchId, CommittedBlock, Height, LogEntry, ValidatorIndex};
+
+use crate::ExecutionJob;
 
 /// Each state machine supplies its own message type `M` and task type `T`.
 #[derive(Clone, Debug)]
@@ -16,7 +17,7 @@ pub enum Action<M, T = Infallible> {
     },
     /// Send to every other validator.
     Broadcast(M),
-    /// Run [`crate::decode_and_check_batches`], then deliver its result.
+    /// Run [`dalton_types::decode_and_check_batches`], then deliver its result.
     CheckBatches(Vec<Arc<Batch>>),
     /// Call [`ExecutionJob::run_job`], then report that. One job runs at a time.
     Execute(ExecutionJob),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{ChainContext, Nonce, Signer, ValidatorIndex};
+use dalton_types::{ChainContext, Nonce, Signer, ValidatorIndex};
 
 #[derive(Clone)]
 pub struct Identity {

@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::timing::OVERLOAD_DELAY;
-use super::{
+use dalton_types::{ChainContext, CorrectedReading, LinkStatus, Stake, ValidatorIndex};
+
+use crate::timing::OVERLOAD_DELAY;
+use crate::{
     Identity, InputDelays, Outbox, OverloadDetector, Participation, Peers, RecoveryState,
     TimerTable,
 };
-use crate::{ChainContext, CorrectedReading, LinkStatus, Stake, ValidatorIndex};
 
 /// The environment as its owner holds it, with an outbox of messages `M`. A reference to it coerces
 /// to `Environment<dyn Output<Inner>>` for each `Inner` that converts into `M`.

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use crate::{MAX_VALIDATOR_COUNT, ValidatorIndex, ValidatorSet};
+use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex, ValidatorSet};
 
 /// By sender, the longest wait in the current and in the previous tick.
 #[derive(Debug)]
@@ -40,7 +40,7 @@ impl InputDelays {
 
 #[cfg(test)]
 mod tests {
-    use crate::testing::TestChain;
+    use dalton_types::testing::TestChain;
 
     use super::*;
 

@@ -1,17 +1,18 @@
 //! What the components read of the chain.
 
-use super::schedule::Schedule;
-use crate::{
+use dalton_types::{
     Application, BID_SLOT_WINDOW_MS, BatchId, BlockHeader, Derivation, Digest, Height,
     MAX_FLUSH_LEAD_MS, MonotonicTime, Proposal, SlotKind, Timestamp, ValidatorIndex, View,
 };
+
+use crate::schedule::Schedule;
 
 /// The most uncommitted blocks that an honest leader has proposed. A backlog drains at this many
 /// blocks per three message delays.
 pub const MAX_PIPELINE_DEPTH: u64 = MAX_EXECUTION_DEPTH;
 /// No block further than this above the committed one is executed. It bounds the overlays in
 /// memory and the header chain in a certificate.
-pub const MAX_EXECUTION_DEPTH: u64 = crate::MAX_PROOF_DESCENDANT_COUNT as u64 + 1;
+pub const MAX_EXECUTION_DEPTH: u64 = dalton_types::MAX_PROOF_DESCENDANT_COUNT as u64 + 1;
 /// A validator further behind than this is unavailable to clients and is passed over as leader.
 pub const MAX_LAG_BLOCKS: u64 = MAX_EXECUTION_DEPTH / 2;
 

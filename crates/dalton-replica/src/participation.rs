@@ -5,7 +5,7 @@
 //! process. An epoch that starts after that block began after the log was lost, so the validator
 //! has signed nothing in it.
 
-use crate::{Epoch, LogEntry, Proposal, VotingState};
+use dalton_types::{Epoch, LogEntry, Proposal, VotingState};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Participation {

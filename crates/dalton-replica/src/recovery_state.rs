@@ -7,11 +7,12 @@
 
 use std::time::Duration;
 
-use super::timing::{
+use dalton_types::MonotonicTime;
+
+use crate::timing::{
     LONG_ROUND_TRIP, MAX_CONTACT_AGE, NORMAL_COMMIT_PAUSE, PROCESSING_ALLOWANCE,
     RECONNECTION_PERIOD, STATUS_RENEWAL_DELAY,
 };
-use crate::MonotonicTime;
 
 #[derive(Debug)]
 pub struct RecoveryState {

@@ -4,15 +4,16 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::timing::{
-    DEMOTION_DURATION, FETCH_ALLOWANCE, FIRST_STATUS_TIMEOUT, MAX_AWAITED_ROUND_TRIP,
-    MAX_CONTACT_AGE, MAX_ROUND_TRIP, ROUND_TRIP_STEP_MS, SILENCE_TIMEOUT, SUSPICION_LIFETIME,
-};
-use super::{Hello, NewViewContent, Status, Suspicion};
-use crate::{
+use dalton_types::{
     ChainContext, Epoch, Height, MAX_VALIDATOR_COUNT, MonotonicTime, Phase, Signature, Stake,
     ValidatorIndex, ValidatorMask, View, Vote, VoteTarget,
 };
+
+use crate::timing::{
+    DEMOTION_DURATION, FETCH_ALLOWANCE, FIRST_STATUS_TIMEOUT, MAX_AWAITED_ROUND_TRIP,
+    MAX_CONTACT_AGE, MAX_ROUND_TRIP, ROUND_TRIP_STEP_MS, SILENCE_TIMEOUT, SUSPICION_LIFETIME,
+};
+use crate::{Hello, NewViewContent, Status, Suspicion};
 
 /// After this many ticks without contact, a validator is isolated. Ticks do not count its own stalls.
 const ISOLATION_TICK_COUNT: u32 = 3;
@@ -436,7 +437,7 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use crate::testing::TestChain;
+    use dalton_types::testing::TestChain;
 
     use super::*;
 

@@ -8,7 +8,7 @@
 //! While a block is overdue, *retry closes* divide a long interval, so that a recovery need not wait
 //! for its end.
 
-use crate::{CUTOFF_GUARD_MS, Timestamp};
+use dalton_types::{CUTOFF_GUARD_MS, Timestamp};
 
 const MIN_RETRY_SPACING_MS: u64 = 250;
 /// A block is overdue this long after its close.
@@ -84,7 +84,7 @@ impl<F: Fn(Timestamp) -> Option<Timestamp>> Schedule<F> {
 
 #[cfg(test)]
 mod tests {
-    use crate::MIN_CUTOFF_SPACING_MS;
+    use dalton_types::MIN_CUTOFF_SPACING_MS;
     use proptest::prelude::*;
 
     use super::*;

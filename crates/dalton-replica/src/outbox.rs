@@ -4,9 +4,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::timing::SYNC_DELAY_MEMORY;
-use super::{Action, SlotReservation};
-use crate::{BatchId, Evidence, LogEntry, MonotonicTime, ValidatorIndex};
+use dalton_types::{BatchId, Evidence, LogEntry, MonotonicTime, ValidatorIndex};
+
+use crate::timing::SYNC_DELAY_MEMORY;
+use crate::{Action, SlotReservation};
 
 /// The part of the [`Outbox`] that a component with the message type `M` may use.
 pub trait Output<M> {
