@@ -12,10 +12,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use dalton_bench::history::{Observation, ReferenceTime};
-use dalton_bench::plan::Plan;
 use dalton_bench::runner::ScenarioSource;
-use dalton_bench::simulator::{ORIGIN, simulate};
+use dalton_simulator::history::{Observation, ReferenceTime};
+use dalton_simulator::plan::Plan;
+use dalton_simulator::simulator::{ORIGIN, simulate};
 use dalton_types::{Height, ValidatorIndex};
 
 /// All times are in milliseconds from the start of the measured period.

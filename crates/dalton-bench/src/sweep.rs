@@ -8,7 +8,7 @@ use std::process::Command;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
-use dalton_bench::report::Guarantee;
+use dalton_simulator::report::Guarantee;
 use rayon::prelude::*;
 use serde_json::Value;
 

@@ -297,7 +297,7 @@ impl NodeConfig {
         )?;
         let Some(emulation) = &self.emulation else { return Ok(()) };
         check_range("extra_fsync_latency_ms", emulation.extra_fsync_latency_ms, 0.0, 60_000.0)?;
-        emulation.source_clock.check_ranges()
+        check_source_clock(&emulation.source_clock)
     }
 }
 
@@ -312,6 +312,24 @@ pub(crate) fn create_file(path: &Path, text: &str) -> Result<(), ConfigError> {
     fs::File::create_new(path)
         .and_then(|mut file| io::Write::write_all(&mut file, text.as_bytes()))
         .map_err(|cause| ConfigError::Io { path: path.to_owned(), cause })
+}
+
+fn check_source_clock(clock: &SourceClockEmulation) -> Result<(), ConfigError> {
+    /// About ten years.
+    const MAX_OFFSET_MS: f64 = 3e11;
+    const MAX_DRIFT_PPM: f64 = 100_000.0;
+    check_range("offset_ms", clock.offset_ms, -MAX_OFFSET_MS, MAX_OFFSET_MS)?;
+    check_range("drift_ppm", clock.drift_ppm, -MAX_DRIFT_PPM, MAX_DRIFT_PPM)?;
+    if clock.drift_ppm != 0.0 || !clock.steps.is_empty() {
+        // The default origin, 1970, would turn a small drift into an offset of hours.
+        check_range("origin_unix_ms", clock.origin_unix_ms as f64, 1e12, 7e12)?;
+    }
+    if let Some(interval_ms) = clock.discipline_interval_ms {
+        check_range("discipline_interval_ms", interval_ms as f64, 1.0, MAX_OFFSET_MS)?;
+    }
+    clock.steps.iter().try_for_each(|step| {
+        check_range("steps.offset_ms", step.offset_ms, -MAX_OFFSET_MS, MAX_OFFSET_MS)
+    })
 }
 
 /// Also rejects NaN.

@@ -10,7 +10,6 @@ mod catch_up;
 mod certificate_check;
 pub mod chain_recovery;
 mod clock;
-mod clock_emulation;
 mod clock_error_bound;
 mod config;
 mod config_template;
@@ -50,11 +49,11 @@ pub use archive::{
     ArchiveConfig, ArchiveNode, DEFAULT_ARCHIVE_PORT, RestoredRange, restore_validator,
 };
 pub use clock::NodeClock;
-pub use clock_emulation::{ClockStep, SourceClockEmulation};
 pub use config::{
     ConfigError, DEFAULT_CLIENT_PORT, DEFAULT_PEER_PORT, EmulationConfig, Limits, NodeConfig,
     PeerConfig, PruningConfig, TlsConfig,
 };
+pub use dalton_emulation::{ClockStep, SourceClockEmulation};
 pub use doctor::{Finding, Severity, check_clock_source, diagnose_archive, diagnose_node};
 pub use error::NodeError;
 pub use node::{HookContext, Node, NodeOptions, WrapValidator, init_node, run_node};

@@ -11,8 +11,8 @@ mod process;
 mod spec;
 mod status;
 mod testnet;
-mod topology;
 
+pub use dalton_emulation::{MAX_ROUND_TRIP_MS, Topology, TopologyError};
 pub use error::TestnetError;
 pub use layout::Layout;
 pub use next_build::create_next_build;
@@ -20,4 +20,3 @@ pub use process::{Launcher, Lifetime, exit_with_owner, raise_descriptor_limit};
 pub use spec::{TestnetSpec, ValidatorSpec, read_system_time_ms};
 pub use status::query_statuses;
 pub use testnet::Testnet;
-pub use topology::{MAX_ROUND_TRIP_MS, Topology, TopologyError};

@@ -10,6 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_client::protocol::ArchiveStatus;
 use dalton_client::{Client, ClientConfig, Endpoint, files};
 use dalton_node::{ArchiveConfig, ArchiveNode};
+use dalton_simulator::history::ReferenceTime;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::{Resources, update_maximum};
+use dalton_simulator::workload::{AUCTIONEER, derive_account_seed};
 use dalton_testnet::Layout;
 use dalton_types::PrivateKey;
 
@@ -17,10 +21,6 @@ use super::directory::list_files;
 use super::read_reference_clock;
 use super::record_file::{RecordReader, RecordWriter};
 use super::usage::{Usage, compute_cpu_cores};
-use crate::history::ReferenceTime;
-use crate::plan::Plan;
-use crate::report::{Resources, update_maximum};
-use crate::workload::{AUCTIONEER, derive_account_seed};
 
 const SAMPLES_EXTENSION: &str = "samples";
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);

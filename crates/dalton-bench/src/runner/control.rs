@@ -10,10 +10,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use dalton_simulator::faults::FaultEvent;
+use dalton_simulator::history::ReferenceTime;
 use dalton_types::{decode, encode};
-
-use crate::faults::FaultEvent;
-use crate::history::ReferenceTime;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const FAULT_FILE: &str = "faults.bin";

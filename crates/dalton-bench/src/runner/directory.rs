@@ -11,13 +11,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use dalton_node::{ArchiveConfig, NodeConfig, SourceClockEmulation};
+use dalton_simulator::byzantine::find_chain_name;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::scenario::{Scenario, ScenarioError};
 use dalton_testnet::{Layout, TestnetSpec};
 use dalton_types::{GenesisAccount, ValidatorIndex};
 use serde::{Deserialize, Serialize};
-
-use crate::byzantine::find_chain_name;
-use crate::plan::Plan;
-use crate::scenario::{Scenario, ScenarioError};
 
 const RUN_FILE: &str = "run.json";
 /// Covers every file that this crate adds to the layout.

@@ -6,17 +6,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::{Client, ClientConfig, Endpoint};
+use dalton_simulator::checker::Checker;
+use dalton_simulator::faults::{FaultEvent, FaultState};
+use dalton_simulator::history::{Observation, Outcome, ReferenceTime, TransactionRecord};
+use dalton_simulator::plan::Plan;
+use dalton_simulator::workload::derive_account_seed;
 use dalton_testnet::Layout;
 use dalton_types::{Height, PrivateKey, Signer, ValidatorIndex, ValidatorMask};
 use tokio::time::{sleep, timeout};
 
 use super::directory::list_files;
 use super::record_file::RecordReader;
-use crate::checker::Checker;
-use crate::faults::{FaultEvent, FaultState};
-use crate::history::{Observation, Outcome, ReferenceTime, TransactionRecord};
-use crate::plan::Plan;
-use crate::workload::derive_account_seed;
 
 pub(super) const OBSERVATIONS_EXTENSION: &str = "observations";
 pub(super) type LoggedObservation = (ReferenceTime, Observation);

@@ -8,6 +8,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use dalton_client::{Client, ClientConfig, Endpoint, SubmitOptions, SubmitResult};
+use dalton_simulator::client_routes::list_routes;
+use dalton_simulator::history::{Outcome, Position, Purpose, ReferenceTime, TransactionRecord};
+use dalton_simulator::plan::Plan;
+use dalton_simulator::scenario::SealedAuctionConfig;
+use dalton_simulator::workload::{Accounts, Request, TransactionFactory, Workload};
 use dalton_types::{ChainContext, PrivateKey, ValidatorIndex};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Runtime};
@@ -16,11 +21,6 @@ use tokio::task::JoinSet;
 
 use super::passive_clients::open_passive_connections;
 use super::{get_duration_until, read_reference_clock};
-use crate::client_routes::list_routes;
-use crate::history::{Outcome, Position, Purpose, ReferenceTime, TransactionRecord};
-use crate::plan::Plan;
-use crate::scenario::SealedAuctionConfig;
-use crate::workload::{Accounts, Request, TransactionFactory, Workload};
 
 /// The load per sender thread, and per thread of the clients' runtime. It takes a sixth of a core,
 /// which a thread still gets on a saturated host.

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use dalton_client::Client;
+use dalton_simulator::faults::{FaultEvent, FaultSchedule, SimulatedFault};
+use dalton_simulator::history::ReferenceTime;
+use dalton_simulator::plan::Plan;
 use dalton_testnet::{Launcher, Testnet};
 use dalton_types::{ValidatorIndex, ValidatorMask};
 use tokio::time::{sleep, timeout};
 
 use super::{control, get_duration_until, read_reference_clock};
-use crate::faults::{FaultEvent, FaultSchedule, SimulatedFault};
-use crate::history::ReferenceTime;
-use crate::plan::Plan;
 
 const PROCESS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);

@@ -8,6 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use dalton_client::{Client, ClientConfig, SubmitterStatistics};
 use dalton_node::{Limits, PruningConfig};
+use dalton_simulator::faults::FaultSchedule;
+use dalton_simulator::history::ReferenceTime;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::Report;
+use dalton_simulator::workload::{Accounts, Workload};
 use dalton_testnet::{Launcher, Lifetime, Testnet};
 use dalton_types::PrivateKey;
 use tokio::signal::unix::{SignalKind, signal};
@@ -21,11 +26,6 @@ use super::injector::Injector;
 use super::upgrade::Upgrade;
 use super::usage::{Usage, measure_host, measure_validators};
 use super::{get_duration_until, read_reference_clock};
-use crate::faults::FaultSchedule;
-use crate::history::ReferenceTime;
-use crate::plan::Plan;
-use crate::report::Report;
-use crate::workload::{Accounts, Workload};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 /// Lets the sender threads start before the first request is due.

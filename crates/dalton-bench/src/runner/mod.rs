@@ -23,7 +23,7 @@ pub use local::run_scenario;
 pub use node::run_node;
 pub use remote::{check_directory, prepare_hosts, send_load};
 
-use crate::history::ReferenceTime;
+use dalton_simulator::history::ReferenceTime;
 
 fn read_reference_clock() -> ReferenceTime {
     let elapsed = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -8,6 +8,13 @@ use anyhow::{Context, Result};
 use dalton_client::files;
 use dalton_network::{LinkConditions, LinkEmulator};
 use dalton_node::{HookContext, Node, NodeClock, NodeConfig, NodeOptions, ReleaseStore, Successor};
+use dalton_simulator::byzantine::{Coalition, apply_behaviours};
+use dalton_simulator::faults::{FaultEvent, FaultState};
+use dalton_simulator::history::{Observation, ReferenceTime};
+use dalton_simulator::plan::Plan;
+use dalton_simulator::recorder::{ObservationSink, Recorder};
+use dalton_simulator::scenario::{ByzantineConfig, FaultKind};
+use dalton_simulator::workload::derive_account_seed;
 use dalton_testnet::Layout;
 use dalton_types::{MonotonicTime, PrivateKey, Signer, ValidatorIndex};
 use dalton_validator::{StateMachine, Validator};
@@ -18,13 +25,6 @@ use super::record_file::RecordWriter;
 use super::uplinks::RegionUplinks;
 use super::usage::{USAGE_EXTENSION, Usage};
 use super::{control, read_reference_clock};
-use crate::byzantine::{Coalition, apply_behaviours};
-use crate::faults::{FaultEvent, FaultState};
-use crate::history::{Observation, ReferenceTime};
-use crate::plan::Plan;
-use crate::recorder::{ObservationSink, Recorder};
-use crate::scenario::{ByzantineConfig, FaultKind};
-use crate::workload::derive_account_seed;
 
 /// Real clients have machines of their own. With an equal priority, the generator's few threads
 /// fall behind their schedule whenever the validators' hundreds saturate the host.

@@ -5,13 +5,12 @@ use dalton_client::Endpoint;
 use dalton_client::protocol::{
     FrameReader, Hello, MAX_RESPONSE_BYTES, Query, Request, Response, append_frame, encode_frame,
 };
+use dalton_simulator::scenario::LoadConfig;
 use dalton_types::{ChainId, Height};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
-
-use crate::scenario::LoadConfig;
 
 /// So small that a stalled reader's responses soon accumulate in the validator.
 const RECEIVE_BUFFER_BYTES: u32 = 4096;

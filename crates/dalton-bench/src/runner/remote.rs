@@ -6,6 +6,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::{Client, Endpoint, SubmitterStatistics, files};
+use dalton_simulator::history::{ReferenceTime, TransactionRecord};
+use dalton_simulator::report::Report;
+use dalton_simulator::workload::Accounts;
 use dalton_testnet::{Layout, raise_descriptor_limit};
 use dalton_types::{PrivateKey, Timestamp, ValidatorIndex};
 
@@ -16,9 +19,6 @@ use super::generator::{Generator, create_runtime};
 use super::read_reference_clock;
 use super::record_file::{RecordReader, RecordWriter};
 use super::usage::measure_validators;
-use crate::history::{ReferenceTime, TransactionRecord};
-use crate::report::Report;
-use crate::workload::Accounts;
 
 const LOAD_EXTENSION: &str = "load";
 const RECORDS_PER_CHUNK: usize = 1 << 16;

@@ -5,14 +5,14 @@ use std::time::Duration;
 use anyhow::Result;
 use dalton_client::Client;
 use dalton_node::ReleaseStore;
+use dalton_simulator::history::ReferenceTime;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::workload::{AUCTIONEER, derive_account_seed};
 use dalton_testnet::{Layout, create_next_build};
 use dalton_types::{ConfigurationChange, PrivateKey, Release};
 use tokio::time::sleep;
 
 use super::get_duration_until;
-use crate::history::ReferenceTime;
-use crate::plan::Plan;
-use crate::workload::{AUCTIONEER, derive_account_seed};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 

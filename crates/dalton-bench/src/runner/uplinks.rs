@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use dalton_emulation::Bottleneck;
 use dalton_network::UpstreamQueue;
+use dalton_simulator::plan::Plan;
 use dalton_types::ValidatorIndex;
 
 use super::read_reference_clock;
-use crate::plan::Plan;
 
 /// By region, [`Bottleneck::busy_until`] in nanoseconds of the reference clock.
 const UPLINKS_FILE: &str = "uplinks.bin";
@@ -76,7 +76,7 @@ impl UpstreamQueue for RegionUplinks {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scenario::Scenario;
+    use dalton_simulator::scenario::Scenario;
 
     #[test]
     fn recipients_share_the_uplink_of_the_limited_region_only() {

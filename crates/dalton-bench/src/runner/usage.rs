@@ -8,6 +8,9 @@ use std::path::Path;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_network::TrafficCounters;
+use dalton_simulator::history::ReferenceTime;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::{Resources, update_maximum};
 use dalton_testnet::Layout;
 use dalton_types::ValidatorIndex;
 
@@ -15,9 +18,6 @@ use super::archives::measure_archives;
 use super::directory::list_files;
 use super::read_reference_clock;
 use super::record_file::RecordReader;
-use crate::history::ReferenceTime;
-use crate::plan::Plan;
-use crate::report::{Resources, update_maximum};
 
 pub(super) const USAGE_EXTENSION: &str = "usage";
 /// `USER_HZ`, which is part of the Linux ABI.

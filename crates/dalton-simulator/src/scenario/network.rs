@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dalton_emulation::{MAX_LOSS_PERCENT, MTU_RANGE_BYTES};
-use dalton_testnet::Topology;
+use dalton_emulation::{MAX_LOSS_PERCENT, MTU_RANGE_BYTES, Topology};
 use serde::{Deserialize, Deserializer, de};
 
 use super::validation::{MAX_DELAY_MS, check_bandwidth};

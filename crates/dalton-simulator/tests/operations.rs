@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dalton_bench::plan::Plan;
-use dalton_bench::report::Report;
-use dalton_bench::scenario::Scenario;
-use dalton_bench::simulator::simulate;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::Report;
+use dalton_simulator::scenario::Scenario;
+use dalton_simulator::simulator::simulate;
 use dalton_types::{ConfigurationChange, Operation};
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;

@@ -3,11 +3,6 @@
 use dalton_types::NANOSECONDS_PER_MILLISECOND;
 use serde::{Deserialize, Serialize};
 
-use crate::config::{ConfigError, check_range};
-
-/// About ten years.
-const MAX_OFFSET_MS: f64 = 3e11;
-const MAX_DRIFT_PPM: f64 = 100_000.0;
 /// The rate at which Linux raises its error bound between disciplines.
 const ERROR_BOUND_GROWTH_PPM: f64 = 500.0;
 
@@ -54,7 +49,7 @@ impl SourceClockEmulation {
     }
 
     /// Returns `false` if the source is the unmodified system clock.
-    pub(crate) fn is_active(&self) -> bool {
+    pub fn is_active(&self) -> bool {
         *self != Self { origin_unix_ms: self.origin_unix_ms, ..Self::default() }
     }
 
@@ -64,21 +59,6 @@ impl SourceClockEmulation {
             Some(interval_ms) => elapsed_ns % convert_ms_to_ns(interval_ms).max(1),
             None => elapsed_ns,
         }
-    }
-
-    pub(crate) fn check_ranges(&self) -> Result<(), ConfigError> {
-        check_range("offset_ms", self.offset_ms, -MAX_OFFSET_MS, MAX_OFFSET_MS)?;
-        check_range("drift_ppm", self.drift_ppm, -MAX_DRIFT_PPM, MAX_DRIFT_PPM)?;
-        if self.drift_ppm != 0.0 || !self.steps.is_empty() {
-            // The default origin, 1970, would turn a small drift into an offset of hours.
-            check_range("origin_unix_ms", self.origin_unix_ms as f64, 1e12, 7e12)?;
-        }
-        if let Some(interval_ms) = self.discipline_interval_ms {
-            check_range("discipline_interval_ms", interval_ms as f64, 1.0, MAX_OFFSET_MS)?;
-        }
-        self.steps.iter().try_for_each(|step| {
-            check_range("steps.offset_ms", step.offset_ms, -MAX_OFFSET_MS, MAX_OFFSET_MS)
-        })
     }
 }
 

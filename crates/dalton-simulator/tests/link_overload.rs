@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use dalton_bench::plan::Plan;
-use dalton_bench::report::{Guarantee, Report};
-use dalton_bench::scenario::Scenario;
-use dalton_bench::simulator::simulate;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::{Guarantee, Report};
+use dalton_simulator::scenario::Scenario;
+use dalton_simulator::simulator::simulate;
 
 /// The six links of each validator share 1 Mbit/s. The load is `burst_tx_per_s` for 1.5 s.
 fn simulate_burst(burst_tx_per_s: u32, egress_queue_ms: u32, seed: u64) -> Report {

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use dalton_bench::history::Observation;
-use dalton_bench::plan::Plan;
-use dalton_bench::scenario::Scenario;
-use dalton_bench::simulator::simulate;
+use dalton_simulator::history::Observation;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::scenario::Scenario;
+use dalton_simulator::simulator::simulate;
 use dalton_types::{Timestamp, ValidatorIndex};
 
 #[test]
 fn a_restarted_validator_releases_its_shares_at_the_start_of_a_backlog() {
-    let scenario = Scenario::parse(include_str!("scenarios/sealed-backlog-after-restart.toml"));
+    let scenario = Scenario::parse(include_str!(
+        "../../../scenarios/tests/small/sealed-backlog-after-restart.toml"
+    ));
     let plan = Arc::new(Plan::new(scenario.unwrap()).unwrap());
     let (mut committed_ms, mut release_lags_ms) = (Timestamp(0), Vec::new());
     simulate(plan, &mut |at, validator, observation| match observation {

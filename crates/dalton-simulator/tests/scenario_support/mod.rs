@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use dalton_bench::scenario::Scenario;
+use dalton_simulator::scenario::Scenario;
 
 pub fn read_scenario(path: &Path) -> Scenario {
     let text = fs::read_to_string(path).unwrap();

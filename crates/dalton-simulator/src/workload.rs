@@ -25,7 +25,7 @@ use crate::scenario::{AuctionConfig, OperationKind, RateSegment};
 /// Enough that no account runs out, and that the supply of 10^8 accounts fits 64 bits.
 pub const INITIAL_BALANCE_CENTS: u64 = 100_000_000_000;
 const TRANSFER_CENTS: u64 = 1;
-pub(crate) const AUCTIONEER: u32 = 0;
+pub const AUCTIONEER: u32 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Request {

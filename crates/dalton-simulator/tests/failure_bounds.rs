@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use dalton_bench::scenario::Scenario;
+use dalton_simulator::scenario::Scenario;
 
 /// Returns the report fields of which a maximum bounds the failure `name`, if that is a guarantee.
 fn list_bounding_fields(scenario: &Scenario, name: &str) -> Option<&'static [&'static str]> {
@@ -31,7 +31,9 @@ fn list_unbounded_guarantees(scenario: &Scenario) -> Vec<&String> {
 #[test]
 fn each_marked_guarantee_has_a_bound() {
     let mut errors = Vec::new();
-    for entry in ["tests/scenarios", "../../scenarios"].iter().flat_map(fs::read_dir).flatten() {
+    for entry in
+        ["../../scenarios/tests/small", "../../scenarios"].iter().flat_map(fs::read_dir).flatten()
+    {
         let path = entry.unwrap().path();
         if path.is_dir() {
             continue;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dalton_client::protocol::submitter::get_commit_age;
+use dalton_client_protocol::submitter::get_commit_age;
 use dalton_consensus::Message;
 use dalton_sealing::{Lane, Secrets};
 use dalton_sync::SyncMessage;

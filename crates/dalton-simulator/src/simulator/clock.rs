@@ -1,6 +1,6 @@
 //! One machine's clocks, as functions of the reference clock.
 
-use dalton_node::SourceClockEmulation;
+use dalton_emulation::SourceClockEmulation;
 use dalton_types::{ClockReading, MonotonicTime, SourceTime};
 
 use crate::history::ReferenceTime;

@@ -9,11 +9,11 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use dalton_bench::history::Observation;
-use dalton_bench::plan::Plan;
-use dalton_bench::report::Report;
-use dalton_bench::scenario::Scenario;
-use dalton_bench::simulator::{ORIGIN, simulate};
+use dalton_simulator::history::Observation;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::Report;
+use dalton_simulator::scenario::Scenario;
+use dalton_simulator::simulator::{ORIGIN, simulate};
 use rayon::prelude::*;
 
 use self::common::{check_failures, list_failed_checks};
@@ -51,12 +51,16 @@ fn chaos_with_slow_execution_violates_only_timing_guarantees() {
 fn known_issue_bids_that_exceed_the_links_make_a_close_partial_in_some_seeds() {
     let allowed_checks = ["unconfirmed_honest_count", "timely_inclusion"];
     let maxima = [("unconfirmed_honest_count", 3.0), ("missed_bid_count", 1050.0)];
-    assert_no_seed_fails("tests/scenarios/bids-exceed-links.toml", &allowed_checks, &maxima);
+    assert_no_seed_fails(
+        "../../scenarios/tests/small/bids-exceed-links.toml",
+        &allowed_checks,
+        &maxima,
+    );
 }
 
 #[test]
 fn a_restart_before_a_pinned_block_commits_passes_in_other_seeds() {
-    let path = Path::new("tests/scenarios/restart-before-pinned-block-commits.toml");
+    let path = Path::new("../../scenarios/tests/small/restart-before-pinned-block-commits.toml");
     assert_only_allowed_failures(&simulate_seeds(&read_scenario(path), 1..5), &[]);
 }
 
@@ -64,12 +68,17 @@ fn a_restart_before_a_pinned_block_commits_passes_in_other_seeds() {
 #[should_panic(expected = "fails recovery")]
 fn known_issue_a_byzantine_leader_slows_the_recovery_of_a_bare_quorum_in_some_seeds() {
     let maxima = [("recovery_net_max_ms", 3250.0)];
-    assert_no_seed_fails("tests/scenarios/chaos-seed-9200231.toml", &["recovery"], &maxima);
+    assert_no_seed_fails(
+        "../../scenarios/tests/small/chaos-seed-9200231.toml",
+        &["recovery"],
+        &maxima,
+    );
 }
 
 #[test]
 fn two_one_way_cuts_at_an_honest_leader_pause_commits_for_under_2_s_in_other_seeds() {
-    let scenario = read_scenario(Path::new("tests/scenarios/leader-with-one-way-cuts.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/small/leader-with-one-way-cuts.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 2..22), &[]);
 }
 
@@ -149,7 +158,9 @@ fn assert_no_report_fails(reports: &[Report], allowed_checks: &[&str], maxima: &
 /// `recovery_max_ms` includes the time for which a further fault restarts the limit of `recovery`.
 #[test]
 fn successive_fetch_timeouts_delay_no_recovery_in_other_seeds() {
-    let scenario = read_scenario(Path::new("tests/scenarios/chaos-successive-fetch-timeouts.toml"));
+    let scenario = read_scenario(Path::new(
+        "../../scenarios/tests/small/chaos-successive-fetch-timeouts.toml",
+    ));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 45..57), &["recovery_max_ms"]);
 }
 
@@ -172,7 +183,7 @@ fn assert_no_scenario_seed_fails(
 #[test]
 #[should_panic(expected = "fails view_change_count")]
 fn known_issue_liars_change_views_of_short_blocks_in_some_seeds() {
-    let text = include_str!("scenarios/single-holder-batches.toml");
+    let text = include_str!("../../../scenarios/tests/small/single-holder-batches.toml");
     let scenario = Scenario::parse_with_short_blocks(text).unwrap();
     let maxima = [("view_change_count", 6.0), ("commit_wait_max_ms", 2850.0)];
     assert_no_scenario_seed_fails(&scenario, &["view_change_count", "max_commit_gap_ms"], &maxima);
@@ -181,7 +192,7 @@ fn known_issue_liars_change_views_of_short_blocks_in_some_seeds() {
 #[test]
 #[should_panic(expected = "fails view_change_count")]
 fn known_issue_liars_and_lossy_validators_replace_an_honest_leader_in_some_seeds() {
-    let path = Path::new("tests/scenarios/lossy-leader-link-six-regions.toml");
+    let path = Path::new("../../scenarios/tests/small/lossy-leader-link-six-regions.toml");
     let maxima = [("view_change_count", 4.0)];
     assert_no_scenario_seed_fails(
         &read_resized_scenario(path, 16),
@@ -195,13 +206,17 @@ fn known_issue_liars_and_lossy_validators_replace_an_honest_leader_in_some_seeds
 fn known_issue_bursts_of_loss_pause_the_commits_of_a_bare_quorum_in_some_seeds() {
     let allowed_checks = ["fair_capacity", "max_commit_gap_ms"];
     let maxima = [("commit_wait_max_ms", 3850.0)];
-    assert_no_seed_fails("tests/scenarios/bare-quorum-loss-bursts.toml", &allowed_checks, &maxima);
+    assert_no_seed_fails(
+        "../../scenarios/tests/small/bare-quorum-loss-bursts.toml",
+        &allowed_checks,
+        &maxima,
+    );
 }
 
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
 fn known_issue_loss_of_half_the_packets_pauses_the_commits_of_short_blocks_in_some_seeds() {
-    let text = include_str!("scenarios/backlog-after-heavy-loss.toml");
+    let text = include_str!("../../../scenarios/tests/small/backlog-after-heavy-loss.toml");
     let scenario = Scenario::parse_with_short_blocks(text).unwrap();
     let maxima = [("commit_wait_max_ms", 5000.0)];
     assert_no_scenario_seed_fails(&scenario, &["fair_capacity"], &maxima);
@@ -211,7 +226,11 @@ fn known_issue_loss_of_half_the_packets_pauses_the_commits_of_short_blocks_in_so
 #[should_panic(expected = "fails recovery")]
 fn known_issue_slow_lossy_links_delay_the_recovery_from_a_partition_in_some_seeds() {
     let maxima = [("recovery_net_max_ms", 3250.0)];
-    assert_no_seed_fails("tests/stalls/slow-lossy-links.toml", &["recovery"], &maxima);
+    assert_no_seed_fails(
+        "../../scenarios/tests/stalls/slow-lossy-links.toml",
+        &["recovery"],
+        &maxima,
+    );
 }
 
 #[test]
@@ -219,7 +238,7 @@ fn known_issue_slow_lossy_links_delay_the_recovery_from_a_partition_in_some_seed
 fn known_issue_a_liar_slows_the_recovery_from_an_outage_at_final_cutoffs_in_some_seeds() {
     let maxima = [("recovery_net_max_ms", 3450.0), ("violation_count", 1.0)];
     assert_no_seed_fails(
-        "tests/stalls/liar-after-outage-at-final-cutoffs.toml",
+        "../../scenarios/tests/stalls/liar-after-outage-at-final-cutoffs.toml",
         &["recovery"],
         &maxima,
     );
@@ -228,27 +247,29 @@ fn known_issue_a_liar_slows_the_recovery_from_an_outage_at_final_cutoffs_in_some
 #[test]
 #[should_panic(expected = "fails recovery")]
 fn known_issue_withheld_time_votes_slow_the_recovery_from_an_outage_in_some_seeds() {
-    let path = "tests/stalls/liars-withhold-time-votes-after-outage.toml";
+    let path = "../../scenarios/tests/stalls/liars-withhold-time-votes-after-outage.toml";
     let maxima = [("recovery_net_max_ms", 2650.0), ("violation_count", 1.0)];
     assert_no_seed_fails(path, &["recovery"], &maxima);
 }
 
 #[test]
 fn timely_bids_count_although_silent_leaders_delay_the_creation_past_its_cutoff() {
-    let scenario = read_scenario(Path::new("tests/stalls/silent-leaders-delay-creation.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/stalls/silent-leaders-delay-creation.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 1..7), &[]);
 }
 
 #[test]
 fn a_bid_counts_if_a_partition_leaves_its_validators_too_little_stake_for_a_block() {
-    let scenario = read_scenario(Path::new("tests/stalls/bid-in-one-half-of-six.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/stalls/bid-in-one-half-of-six.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 1..5), &[]);
 }
 
 #[test]
 #[should_panic(expected = "fails missed_accepted_bid_count")]
 fn known_issue_a_partition_into_three_groups_makes_an_accepted_bid_late() {
-    let path = "tests/stalls/bid-in-one-of-three-groups.toml";
+    let path = "../../scenarios/tests/stalls/bid-in-one-of-three-groups.toml";
     let check = "missed_accepted_bid_count";
     assert_no_seed_fails(path, &[check], &[(check, 1.0)]);
 }
@@ -256,7 +277,7 @@ fn known_issue_a_partition_into_three_groups_makes_an_accepted_bid_late() {
 #[test]
 #[should_panic(expected = "fails extension_count")]
 fn known_issue_an_auction_whose_creation_is_in_flight_at_a_shared_cutoff_is_not_extended() {
-    let path = "tests/stalls/creation-in-flight-at-shared-cutoff.toml";
+    let path = "../../scenarios/tests/stalls/creation-in-flight-at-shared-cutoff.toml";
     assert_no_seed_fails(path, &["extension_count"], &[]);
 }
 
@@ -264,7 +285,7 @@ fn known_issue_an_auction_whose_creation_is_in_flight_at_a_shared_cutoff_is_not_
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
 fn known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits() {
-    let path = Path::new("tests/scenarios/bids-after-pause-on-slow-links.toml");
+    let path = Path::new("../../scenarios/tests/small/bids-after-pause-on-slow-links.toml");
     let mut scenario = read_resized_scenario(path, 16);
     scenario.validators.bandwidth_mbit_per_s = Some(8.0);
     (scenario.duration_s, scenario.load.expiry_ms) = (7.0, 10_000);
@@ -282,7 +303,7 @@ fn known_issue_bids_for_dense_cutoffs_on_full_links_pause_commits() {
 #[test]
 #[should_panic(expected = "fails median_accuracy")]
 fn known_issue_a_one_way_partition_dates_a_pinned_block_early_in_some_seeds() {
-    let path = "tests/stalls/one-way-partition-at-pinned-close.toml";
+    let path = "../../scenarios/tests/stalls/one-way-partition-at-pinned-close.toml";
     let maxima = [("time_error_max_ms", 4150.0), ("violation_count", 1.0)];
     assert_no_seed_fails(path, &["median_accuracy"], &maxima);
 }
@@ -291,7 +312,8 @@ fn known_issue_a_one_way_partition_dates_a_pinned_block_early_in_some_seeds() {
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
 fn known_issue_a_full_uplink_of_a_region_pauses_commits_in_some_seeds() {
-    let mut scenario = read_scenario(Path::new("tests/scenarios/network-uplink-limit.toml"));
+    let mut scenario =
+        read_scenario(Path::new("../../scenarios/tests/small/network-uplink-limit.toml"));
     scenario.network.uplink_mbit_per_s.insert("us-east".to_owned(), 4.0);
     let allowed_checks = ["fair_capacity", "latency_p99_ms", "view_change_count"];
     let maxima =
@@ -302,21 +324,23 @@ fn known_issue_a_full_uplink_of_a_region_pauses_commits_in_some_seeds() {
 #[test]
 #[should_panic(expected = "fails fair_capacity")]
 fn known_issue_a_catch_up_on_loaded_links_pauses_commits_for_over_2_s_in_some_seeds() {
-    let path = "tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml";
+    let path = "../../scenarios/tests/small/catch-up-spare-bandwidth-4-mbit.toml";
     let maxima = [("commit_wait_max_ms", 2800.0)];
     assert_no_seed_fails(path, &["fair_capacity", "max_commit_gap_ms"], &maxima);
 }
 
 #[test]
 fn saturated_links_confirm_every_validator_in_other_seeds() {
-    let scenario = read_scenario(Path::new("tests/scenarios/saturated-links.toml"));
+    let scenario = read_scenario(Path::new("../../scenarios/tests/small/saturated-links.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 2..23), &[]);
 }
 
 #[test]
 #[should_panic(expected = "commits paused")]
 fn known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds() {
-    let scenario = read_scenario(Path::new("tests/scenarios/catch-up-spare-bandwidth-4-mbit.toml"));
+    let scenario = read_scenario(Path::new(
+        "../../scenarios/tests/small/catch-up-spare-bandwidth-4-mbit.toml",
+    ));
     let reports = simulate_seeds(&scenario, 2..14);
     let liveness_checks = ["fair_capacity", "max_commit_gap_ms", "uncertified_count"];
     assert_only_allowed_failures(&reports, &liveness_checks);
@@ -327,20 +351,24 @@ fn known_issue_a_catch_up_on_loaded_links_pauses_commits_in_some_seeds() {
 
 #[test]
 fn a_distant_validator_restores_the_quorum_after_slow_links_in_other_seeds() {
-    let path = Path::new("tests/scenarios/quorum-needs-distant-validator-after-slow-links.toml");
+    let path = Path::new(
+        "../../scenarios/tests/small/quorum-needs-distant-validator-after-slow-links.toml",
+    );
     let reports = simulate_seeds(&read_scenario(path), 101..104);
     assert_only_allowed_failures(&reports, &[]);
 }
 
 #[test]
 fn a_backlog_with_hidden_batches_drains_in_other_seeds() {
-    let scenario = read_scenario(Path::new("tests/scenarios/hidden-batches-in-backlog.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/small/hidden-batches-in-backlog.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 4..19), &[]);
 }
 
 #[test]
 fn a_cutoff_with_one_distant_holder_commits_in_other_seeds() {
-    let scenario = read_scenario(Path::new("tests/scenarios/single-holder-distant-cutoff.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/small/single-holder-distant-cutoff.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 4..15), &[]);
 }
 
@@ -356,7 +384,8 @@ fn failures_without_a_quorum_do_not_lengthen_the_views_of_later_byzantine_leader
 #[test]
 #[should_panic(expected = "transfers took")]
 fn known_issue_briefly_congested_links_delay_transfers_in_some_seeds() {
-    let scenario = read_scenario(Path::new("tests/scenarios/repaired-links-before-cutoff.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/small/repaired-links-before-cutoff.toml"));
     let reports = simulate_seeds(&scenario, 95..115);
     assert_only_allowed_failures(&reports, &["latency_max_ms"]);
     let max_ms = reports.iter().map(|report| report.latency_max_ms.unwrap()).fold(0.0, f64::max);
@@ -367,7 +396,8 @@ fn known_issue_briefly_congested_links_delay_transfers_in_some_seeds() {
 
 #[test]
 fn loss_of_half_the_packets_pauses_commits_in_no_seed() {
-    let scenario = read_scenario(Path::new("tests/scenarios/backlog-after-heavy-loss.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/small/backlog-after-heavy-loss.toml"));
     let reports = simulate_seeds(&scenario, 2..14);
     assert_only_allowed_failures(&reports, &[]);
     check_commit_gaps(&reports, 2000.0, 2000.0);
@@ -419,7 +449,8 @@ fn check_seeds(path: &str, seed_count: u64) {
 /// The clients leave a censored validator, so the scenario's latencies do not show this.
 #[test]
 fn no_batch_is_censored_with_the_votes_of_a_validator_that_its_owner_cannot_reach() {
-    let scenario = read_scenario(Path::new("tests/scenarios/censorship-with-delayed-link.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/small/censorship-with-delayed-link.toml"));
     let end = ORIGIN.add_seconds(scenario.duration_s - 1.0);
     let (mut flushed, mut committed) = (BTreeSet::new(), BTreeSet::new());
     simulate(Arc::new(Plan::new(scenario).unwrap()), &mut |at, _, observation| match observation {
@@ -438,7 +469,7 @@ fn no_batch_is_censored_with_the_votes_of_a_validator_that_its_owner_cannot_reac
 #[test]
 fn lossy_voters_enable_no_lasting_censorship_with_short_blocks() {
     let mut scenario =
-        read_scenario(Path::new("tests/scenarios/censorship-with-lossy-voters.toml"));
+        read_scenario(Path::new("../../scenarios/tests/small/censorship-with-lossy-voters.toml"));
     (scenario.block_interval_ms, scenario.warm_up_s, scenario.duration_s) = (50, 2.0, 11.0);
     let fault = "at_s = 1, duration_s = 9, kind = 'packet_loss', loss_percent = 20";
     let text = format!("faults = [{{ {fault}, validators.range = [10, 12] }}]");
@@ -466,7 +497,7 @@ fn record_run(scenario: &Scenario, seed: u64, thread_count: usize) -> (Report, u
 fn seed_replays_exactly_with_any_thread_count() {
     // From 32 validators on, each region is a shard of its own.
     for validator_count in [7, 34] {
-        let path = Path::new("tests/scenarios/combined-attacks.toml");
+        let path = Path::new("../../scenarios/tests/small/combined-attacks.toml");
         let mut scenario = read_resized_scenario(path, validator_count);
         (scenario.network.loss_percent, scenario.network.reorder_percent) = (1.0, 1.0);
         scenario.network.uplink_mbit_per_s.insert("us-east".to_owned(), 100.0);
@@ -479,26 +510,28 @@ fn seed_replays_exactly_with_any_thread_count() {
 
 #[test]
 fn a_peak_of_bids_counts_beside_transfers_behind_short_interface_queues() {
-    let scenario = read_scenario(Path::new("tests/peaks/short-queue-with-transfers.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/peaks/short-queue-with-transfers.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 1..2), &[]);
 }
 
 /// The new bids alone take up to all of an interface's rate.
 #[test]
 fn a_peak_of_bids_counts_behind_short_interface_queues() {
-    let scenario = read_scenario(Path::new("tests/peaks/short-queue.toml"));
+    let scenario = read_scenario(Path::new("../../scenarios/tests/peaks/short-queue.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 1..2), &[]);
 }
 
 #[test]
 fn bids_that_fill_an_interface_with_a_short_queue_count_in_other_seeds() {
-    let scenario = read_scenario(Path::new("tests/peaks/short-queue.toml"));
+    let scenario = read_scenario(Path::new("../../scenarios/tests/peaks/short-queue.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 2..49), &[]);
 }
 
 #[test]
 fn a_peak_of_bids_counts_after_the_loss_of_referenced_chunks() {
-    let scenario = read_scenario(Path::new("tests/peaks/loss-before-bid-slots.toml"));
+    let scenario =
+        read_scenario(Path::new("../../scenarios/tests/peaks/loss-before-bid-slots.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 1..4), &[]);
 }
 
@@ -507,18 +540,24 @@ fn a_peak_of_bids_counts_after_the_loss_of_referenced_chunks() {
 fn known_issue_accepted_bids_that_exceed_an_interface_with_a_short_queue_are_late() {
     let allowed_checks = ["missed_accepted_bid_count", "timely_inclusion"];
     let maxima = [("missed_accepted_bid_count", 90.0)];
-    assert_no_seed_fails("tests/peaks/exceeded-short-queue.toml", &allowed_checks, &maxima);
+    assert_no_seed_fails(
+        "../../scenarios/tests/peaks/exceeded-short-queue.toml",
+        &allowed_checks,
+        &maxima,
+    );
 }
 
 #[test]
 fn the_first_peak_of_bids_on_distant_links_confirms_every_validator() {
-    let scenario = read_scenario(Path::new("tests/peaks/first-peak.toml"));
+    let scenario = read_scenario(Path::new("../../scenarios/tests/peaks/first-peak.toml"));
     assert_only_allowed_failures(&simulate_seeds(&scenario, 1..2), &[]);
 }
 
 #[test]
 fn a_backlog_of_short_blocks_with_hidden_batches_drains_in_other_seeds() {
-    let text = std::fs::read_to_string("tests/scenarios/hidden-batches-in-backlog.toml").unwrap();
+    let text =
+        std::fs::read_to_string("../../scenarios/tests/small/hidden-batches-in-backlog.toml")
+            .unwrap();
     let scenario = Scenario::parse_with_short_blocks(&text).unwrap();
     assert_only_allowed_failures(&simulate_seeds(&scenario, 8..13), &[]);
 }
@@ -527,7 +566,7 @@ fn a_backlog_of_short_blocks_with_hidden_batches_drains_in_other_seeds() {
 #[test]
 #[should_panic(expected = "bids that no honest validator accepted are late")]
 fn known_issue_a_bid_is_late_if_its_three_recipients_are_byzantine() {
-    let path = Path::new("tests/scenarios/cutoff-attack-slow-clock.toml");
+    let path = Path::new("../../scenarios/tests/small/cutoff-attack-slow-clock.toml");
     let mut scenario = read_resized_scenario(path, 22);
     scenario.load.connection_count = None;
     let report = &simulate_seeds(&scenario, 1..2)[0];

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use dalton_bench::report::Report;
+use dalton_simulator::report::Report;
 
 /// Returns the violated guarantees and the missed `[expect]` fields. Any other failure is listed
 /// by its whole message.

@@ -9,8 +9,8 @@ use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_client::protocol::RequestId;
-use dalton_client::protocol::submitter::{
+use dalton_client_protocol::RequestId;
+use dalton_client_protocol::submitter::{
     Action, DisconnectCause, Fanout, Members, SubmissionRequest, Submitter, SubmitterConfig,
     SubmitterStatistics,
 };

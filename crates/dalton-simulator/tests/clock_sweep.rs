@@ -6,11 +6,11 @@ mod common;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use dalton_bench::history::{Observation, ReferenceTime};
-use dalton_bench::plan::Plan;
-use dalton_bench::report::Report;
-use dalton_bench::scenario::Scenario;
-use dalton_bench::simulator::simulate;
+use dalton_simulator::history::{Observation, ReferenceTime};
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::Report;
+use dalton_simulator::scenario::Scenario;
+use dalton_simulator::simulator::simulate;
 use dalton_types::ValidatorIndex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;

@@ -7,12 +7,12 @@ use crate::faults::FaultState;
 use crate::plan::Plan;
 
 impl Plan {
-    pub(crate) fn is_wide_area(&self, sender: ValidatorIndex, recipient: ValidatorIndex) -> bool {
+    pub fn is_wide_area(&self, sender: ValidatorIndex, recipient: ValidatorIndex) -> bool {
         self.get_region(sender) != self.get_region(recipient)
     }
 
     /// Returns the conditions from `sender` to `recipient`, with `recipient` as the peer.
-    pub(crate) fn describe_link(
+    pub fn describe_link(
         &self,
         faults: &FaultState,
         sender: ValidatorIndex,

@@ -6,8 +6,7 @@
 
 use std::ops::Range;
 
-use dalton_emulation::MAX_LOSS_PERCENT;
-use dalton_testnet::Topology;
+use dalton_emulation::{MAX_LOSS_PERCENT, Topology};
 use dalton_types::{Capacity, ValidatorIndex};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};

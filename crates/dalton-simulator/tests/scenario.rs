@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use dalton_bench::faults::{FaultEvent, FaultSchedule};
-use dalton_bench::history::{Purpose, ReferenceTime};
-use dalton_bench::plan::Plan;
-use dalton_bench::report::AttackFigures;
-use dalton_bench::scenario::{Scenario, ScenarioError};
-use dalton_bench::workload::{Accounts, Request, TransactionFactory, Workload};
+use dalton_simulator::faults::{FaultEvent, FaultSchedule};
+use dalton_simulator::history::{Purpose, ReferenceTime};
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::AttackFigures;
+use dalton_simulator::scenario::{Scenario, ScenarioError};
+use dalton_simulator::workload::{Accounts, Request, TransactionFactory, Workload};
 use dalton_types::{AuctionId, ChainId, Operation, PrivateKey, ValidatorIndex};
 
 const ORIGIN: ReferenceTime = ReferenceTime(1_500_000_000_000_000_000);
@@ -56,7 +56,8 @@ fn every_shipped_scenario_is_valid_and_expects_its_subject() {
 /// Later readings end the attacker's view, so one run cannot both use them and attack every cutoff.
 #[test]
 fn every_cutoff_attack_without_later_readings_has_a_variant_with_them() {
-    let entries = ["../../scenarios", "tests/scenarios"].map(|it| std::fs::read_dir(it).unwrap());
+    let entries =
+        ["../../scenarios", "../../scenarios/tests/small"].map(|it| std::fs::read_dir(it).unwrap());
     let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
     for path in paths.filter(|path| path.is_file()) {
         let text = std::fs::read_to_string(&path).unwrap();
@@ -89,7 +90,9 @@ fn every_cutoff_attack_without_later_readings_has_a_variant_with_them() {
 
 #[test]
 fn every_test_scenario_is_valid_with_64_validators() {
-    for path in std::fs::read_dir("tests/scenarios").unwrap().map(|entry| entry.unwrap().path()) {
+    for path in
+        std::fs::read_dir("../../scenarios/tests/small").unwrap().map(|entry| entry.unwrap().path())
+    {
         let scenario = Scenario::parse_resized(&std::fs::read_to_string(&path).unwrap(), 64);
         let validator_count = scenario.and_then(Plan::new).map(|plan| plan.validators.len());
         assert!(matches!(validator_count, Ok(64)), "{}: {validator_count:?}", path.display());

@@ -20,7 +20,7 @@ pub struct LoadConfig {
     pub idle_connection_count: usize,
     /// Further connections to the first validator, which request a block stream and never read.
     pub stalled_connection_count: usize,
-    /// See [`dalton_client::ClientConfig::overload_timeout`].
+    /// See `dalton_client::ClientConfig::overload_timeout`.
     pub overload_timeout_ms: Option<u64>,
     pub account_count: usize,
     pub zipf_skew: f64,

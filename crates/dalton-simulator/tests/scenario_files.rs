@@ -4,7 +4,7 @@
 //!
 //! | Test name | Scenario |
 //! | --- | --- |
-//! | `small::NAME` | `tests/scenarios/NAME.toml` |
+//! | `small::NAME` | `scenarios/tests/small/NAME.toml` |
 //! | `resized::NAME` | The same with 64 validators |
 //! | `resized_slow::NAME` | Instead of that, if the run is too expensive for CI |
 //! | `short_blocks::NAME` | The same with 50 ms blocks, if it has a fault and the default interval |
@@ -18,10 +18,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use dalton_bench::plan::Plan;
-use dalton_bench::report::{AttackFigures, Report};
-use dalton_bench::scenario::Scenario;
-use dalton_bench::simulator::simulate;
+use dalton_simulator::plan::Plan;
+use dalton_simulator::report::{AttackFigures, Report};
+use dalton_simulator::scenario::Scenario;
+use dalton_simulator::simulator::simulate;
 use libtest_mimic::{Arguments, Failed, Trial};
 
 use self::common::{check_failures, list_failed_checks};
@@ -176,7 +176,7 @@ fn is_slow_when_resized(path: &Path, scenario: &Scenario) -> bool {
 
 fn main() -> ExitCode {
     let mut trials = Vec::new();
-    for path in list_scenarios("tests/scenarios") {
+    for path in list_scenarios("../../scenarios/tests/small") {
         trials.push(create_trial("small", path.clone(), read_scenario));
         let scenario = read_scenario(&path);
         let has_fault = !(scenario.faults.is_empty() && scenario.byzantine.is_empty());

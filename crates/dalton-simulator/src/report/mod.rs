@@ -205,14 +205,17 @@ pub struct Resources {
     /// The signatures in peers' batches that an honest validator verified, in a simulation.
     pub verified_mean_per_s: Option<f64>,
     pub verified_max_per_s: Option<f64>,
-    /// See [`dalton_client::SubmitterStatistics`]. These include the warm-up.
+    /// See [`dalton_client_protocol::submitter::SubmitterStatistics`]. These include the warm-up.
     pub client_resend_count: Option<u64>,
     pub client_diverted_count: Option<u64>,
     pub refusal_delay_max_ms: Option<f64>,
 }
 
 impl Resources {
-    pub fn set_client_statistics(&mut self, statistics: dalton_client::SubmitterStatistics) {
+    pub fn set_client_statistics(
+        &mut self,
+        statistics: dalton_client_protocol::submitter::SubmitterStatistics,
+    ) {
         self.client_resend_count = Some(statistics.resend_count);
         self.client_diverted_count = Some(statistics.diverted_count);
         self.refusal_delay_max_ms =
@@ -364,7 +367,7 @@ impl Samples {
     }
 }
 
-pub(crate) fn update_maximum(maximum: &mut Option<f64>, value: f64) {
+pub fn update_maximum(maximum: &mut Option<f64>, value: f64) {
     *maximum = Some(maximum.map_or(value, |previous| previous.max(value)));
 }
 
