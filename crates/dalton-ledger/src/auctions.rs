@@ -314,9 +314,7 @@ pub(crate) fn record_cutoff_close(
     let close = match input.rules_version {
         RulesVersion::V1 if has_cutoff_votes(input, summary.cutoff_ms, validators) => None,
         RulesVersion::V1 => return None,
-        RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
-            Some(input.cutoff_close.filter(|close| close.close_ms == close_ms)?)
-        }
+        _ => Some(input.cutoff_close.filter(|close| close.close_ms == close_ms)?),
     };
     let unconfirmed = close.map(|close| close.unconfirmed_validators).unwrap_or_default()
         | summary.unconfirmed_validators.unwrap_or_default();

@@ -254,7 +254,7 @@ pub(crate) fn execute_block(
     let elapsed_ms = input.time_ms.get_ms_since(parent.time_ms);
     let owner_budgets = match input.rules_version {
         RulesVersion::V1 => Arc::default(),
-        RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
+        _ => {
             let mut budgets = parent.owner_budgets.apply_block(
                 context,
                 input.rules_version,

@@ -186,6 +186,20 @@ impl Version6Sections {
     }
 }
 
+/// The state that only rules version 6 has. The other encodings skip it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version7Sections {}
+
+impl Version7Sections {
+    pub fn from_head(_head: &Head) -> Self {
+        Self {}
+    }
+
+    pub fn move_into_head(self, head: &mut Head) {
+        head.rules_version = RulesVersion::V6;
+    }
+}
+
 /// The state of rules version 3 that is usually empty. A snapshot then omits it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct OptionalSections {

@@ -11,6 +11,7 @@
 //! Version 4 is the state after a block of rules version 3, and also appends the [`Version4Sections`].
 //! It ends with [`OPTIONAL_SECTIONS_TAG`] and the [`OptionalSections`], unless those are empty.
 //! Version 5 is the state after a block of rules version 4, with the [`Version5Sections`] before that tag.
+//! Versions 6 and 7, of rules versions 5 and 6, likewise add the [`Version6Sections`] and the [`Version7Sections`].
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -24,7 +25,7 @@ use dalton_types::{
 
 use crate::sections::{
     OptionalSections, Sections, Version3Sections, Version4Sections, Version5Sections,
-    Version6Sections,
+    Version6Sections, Version7Sections,
 };
 use crate::state::{State, StateImage};
 use crate::work_limits::WorkLimits;
@@ -36,6 +37,7 @@ const VERSION_OF_RULES_2: u8 = 3;
 const VERSION_OF_RULES_3: u8 = 4;
 const VERSION_OF_RULES_4: u8 = 5;
 const VERSION_OF_RULES_5: u8 = 6;
+const VERSION_OF_RULES_6: u8 = 7;
 const OPTIONAL_SECTIONS_TAG: u8 = 1;
 
 #[derive(Debug, thiserror::Error)]
@@ -44,7 +46,7 @@ pub enum SnapshotError {
     Unreadable(#[from] io::Error),
     #[error("the input is not a ledger snapshot")]
     WrongMagic,
-    #[error("snapshot version is {0}, but this release reads versions 1 to 5")]
+    #[error("snapshot version is {0}, but this release reads versions 1 to {VERSION_OF_RULES_6}")]
     UnsupportedVersion(u8),
     #[error("the snapshot is of chain {found}, but this chain's id is {expected}")]
     WrongChain { found: ChainId, expected: ChainId },
@@ -113,6 +115,7 @@ impl Content {
             RulesVersion::V3 => VERSION_OF_RULES_3,
             RulesVersion::V4 => VERSION_OF_RULES_4,
             RulesVersion::V5 => VERSION_OF_RULES_5,
+            RulesVersion::V6 => VERSION_OF_RULES_6,
         };
         (MAGIC, version, self.chain_id, earlier_ids, &self.state).serialize(&mut buffered)?;
         if version >= VERSION_WITH_SECTIONS {
@@ -129,6 +132,9 @@ impl Content {
         }
         if version >= VERSION_OF_RULES_5 {
             Version6Sections::from_head(head).serialize(&mut buffered)?;
+        }
+        if version >= VERSION_OF_RULES_6 {
+            Version7Sections::from_head(head).serialize(&mut buffered)?;
         }
         if let Some(sections) = OptionalSections::from_head(head) {
             (OPTIONAL_SECTIONS_TAG, sections).serialize(&mut buffered)?;
@@ -272,7 +278,7 @@ pub(crate) fn read_snapshot(
         return Err(SnapshotError::WrongMagic);
     }
     let version = u8::deserialize_reader(&mut hashing)?;
-    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_5).contains(&version) {
+    if !(VERSION_WITHOUT_SECTIONS..=VERSION_OF_RULES_6).contains(&version) {
         return Err(SnapshotError::UnsupportedVersion(version));
     }
     let found = ChainId::deserialize_reader(&mut hashing)?;
@@ -298,6 +304,9 @@ pub(crate) fn read_snapshot(
         }
         if version >= VERSION_OF_RULES_5 {
             Version6Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
+        }
+        if version >= VERSION_OF_RULES_6 {
+            Version7Sections::deserialize_reader(&mut hashing)?.move_into_head(&mut image.head);
         }
         if hashing.fill_buf()?.first() == Some(&OPTIONAL_SECTIONS_TAG) {
             hashing.consume(1);

@@ -15,7 +15,7 @@ use crate::sectors::read_file;
 
 /// It must increase in each release that can write anything that the previous one cannot read.
 /// Opening raises both manifests to it before any other write, so older releases refuse the directory.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 const MANIFEST_FILE: &str = "manifest";
 /// Without the salt no other file is readable, so the manifest is stored twice.

@@ -11,7 +11,7 @@ use dalton_types::{ChainId, PublicKey, ValidatorIndex};
 
 /// A version covers this crate's wire format, the messages that the frames carry, and the rules of
 /// execution. Two releases connect if their ranges overlap; `docs/network.md` says when they may.
-const PROTOCOL_STAMP: &str = "dalton peer protocol stamp 6-6  ;";
+const PROTOCOL_STAMP: &str = "dalton peer protocol stamp 7-7  ;";
 /// It is read from the file's bytes, so that tests derive a second build by editing a copy.
 static PROTOCOL_VERSIONS: LazyLock<RangeInclusive<u8>> = LazyLock::new(|| {
     let words = std::hint::black_box(PROTOCOL_STAMP).split([' ', '-', ';']);

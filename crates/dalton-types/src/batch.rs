@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BlockBatch, ChainContext, ChainId, ConfigurationChange, Digest, Domain, Evidence, Operation,
     Parameters, RulesVersion, Signable, Signature, SignatureCheck, Timestamp, Transaction,
-    ValidatorIndex,
+    TransactionBody, ValidatorIndex,
 };
 
 /// The furthest that a batch's flush time may lie after the time of its block.
@@ -136,23 +136,15 @@ pub struct CheckedBatch {
 impl CheckedBatch {
     /// Voids the batch if a release of `rules_version` cannot decode it.
     fn restrict_to_rules(self, rules_version: RulesVersion) -> Self {
-        // Version 5 adds no encoding.
-        if rules_version >= RulesVersion::V4 {
+        if rules_version == RulesVersion::CURRENT {
             return self;
         }
-        self.restrict_to_operations(|operation| {
-            operation.get_first_rules_version() <= rules_version
-        })
+        self.restrict_to_bodies(|body| body.get_first_rules_version() <= rules_version)
     }
 
-    /// Also restricts it to the only transaction version before rules version 4.
-    fn restrict_to_operations(self, is_decodable: impl Fn(&Operation) -> bool) -> Self {
-        let transactions = self.transactions.filter(|all| {
-            let mut bodies = all.iter().map(Transaction::get_body);
-            bodies.all(|body| {
-                body.version == crate::TRANSACTION_VERSION && is_decodable(&body.operation)
-            })
-        });
+    fn restrict_to_bodies(self, is_decodable: impl Fn(&TransactionBody) -> bool) -> Self {
+        let transactions = (self.transactions)
+            .filter(|all| all.iter().map(Transaction::get_body).all(&is_decodable));
         Self { transactions, ..self }
     }
 }
@@ -172,12 +164,22 @@ pub fn restrict_batches(
         return batches;
     }
     let first_release_batches: Vec<_> = (batches.iter().cloned())
-        .map(|batch| batch.restrict_to_operations(Operation::is_in_first_release))
+        .map(|batch| batch.restrict_to_bodies(|body| body.operation.is_in_first_release()))
         .collect();
     let listed: Vec<_> = first_release_batches.iter().map(BlockBatch::from).collect();
     match certified_batches_hash == Some(Digest::hash_value(&listed)) {
         true => first_release_batches,
         false => batches,
+    }
+}
+
+impl TransactionBody {
+    fn get_first_rules_version(&self) -> RulesVersion {
+        let operation_version = self.operation.get_first_rules_version();
+        match self.version {
+            crate::TRANSACTION_VERSION => operation_version,
+            _ => operation_version.max(RulesVersion::V4),
+        }
     }
 }
 

@@ -32,11 +32,13 @@ pub enum RulesVersion {
     V3 = 3,
     /// Release 0.5.0.
     V4 = 4,
+    /// Release 0.6.0.
     V5 = 5,
+    V6 = 6,
 }
 
 impl RulesVersion {
-    pub const CURRENT: Self = Self::V5;
+    pub const CURRENT: Self = Self::V6;
 }
 
 impl Default for RulesVersion {
@@ -169,9 +171,7 @@ impl BorshSerialize for BlockVotes {
         match rules_version {
             RulesVersion::V1 => BorshSerialize::serialize(quorum, writer),
             RulesVersion::V2 | RulesVersion::V3 => BorshSerialize::serialize(&tagged, writer),
-            RulesVersion::V4 | RulesVersion::V5 => {
-                BorshSerialize::serialize(&(tagged, skip_certificate, pins), writer)
-            }
+            _ => BorshSerialize::serialize(&(tagged, skip_certificate, pins), writer),
         }
     }
 }

@@ -82,7 +82,7 @@ impl Derivation {
                 RulesVersion::V1 => {
                     select_within_quota(&context.parameters, elapsed_ms, candidates)
                 }
-                RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
+                _ => {
                     let rate = &rates[owner.to_usize()];
                     select_within_bucket(
                         parent_budgets.get_buckets(owner, rate, elapsed_ms),

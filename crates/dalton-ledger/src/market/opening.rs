@@ -113,7 +113,7 @@ impl MarketExecution<'_> {
             (self.market.run_pairing_count, self.context.parameters.block_interval_ms);
         let budget = match self.rules_version {
             RulesVersion::V1 => get_pairing_budget(run_count, interval_ms),
-            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
+            _ => {
                 self.market.assign_key_sources();
                 OPENED_BIDS_PER_BLOCK
             }
@@ -179,9 +179,7 @@ impl MarketExecution<'_> {
             closed.opened_count += 1;
             cost += match self.rules_version {
                 RulesVersion::V1 => own_keys.len().max(1) as u64,
-                RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
-                    bids.len() as u64
-                }
+                _ => bids.len() as u64,
             };
         }
         if closed.is_opened() {

@@ -101,9 +101,7 @@ impl MarketExecution<'_> {
     pub(super) fn get_bidder_budget(&self) -> usize {
         match self.rules_version {
             RulesVersion::V1 => VERSION_1_BIDDERS_PER_BLOCK,
-            RulesVersion::V2 | RulesVersion::V3 | RulesVersion::V4 | RulesVersion::V5 => {
-                self.work_limits.settled_bidder_count
-            }
+            _ => self.work_limits.settled_bidder_count,
         }
     }
 
