@@ -7,8 +7,8 @@ use dalton_client::{Bid, Client, ClientConfig, seal_bids};
 use dalton_node::ArchiveNode;
 use dalton_types::testing::create_auction_terms;
 use dalton_types::{
-    AuctionId, BidContent, LoanId, LoanStatus, Operation, OperatorControls, Roles, Signer,
-    Timestamp, TransactionResult,
+    AuctionId, AuctionResult, BidContent, LoanId, LoanStatus, Operation, OperatorControls, Roles,
+    Signer, Timestamp, TransactionResult,
 };
 
 use super::*;
@@ -104,6 +104,36 @@ impl Fixture {
                 }
             }
         }
+    }
+
+    /// Waits for the result of the auction that `certificate_name` created, and audits it.
+    async fn audit_result(&self, client: &Client, certificate_name: &str) -> AuctionResult {
+        let id = self.get_auction_id(certificate_name);
+        await_with_timeout(client.wait_for_auction_result(id)).await.unwrap();
+        let blocks = client.get_auction_history(id).await.unwrap();
+        let audit_file = AuditFile::new(&client.get_known_configurations(), id, blocks).unwrap();
+        let audit = audit_file.verify(self.cluster.chain.context.clone()).unwrap();
+        *audit.auction.get_result().unwrap()
+    }
+
+    /// Runs the archive node until it has confirmed the returned height.
+    async fn archive_committed_blocks(&self, client: &Client) -> Height {
+        let _archive_node = self.start_archive_node();
+        let height = self.cluster.wait_for_status(0, |_| true).await.committed_height;
+        wait_until(async || {
+            client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
+        })
+        .await;
+        height
+    }
+
+    async fn assert_pending_proposal_succeeds(&self, client: &Client) {
+        let mut file = OperationFile::load(&self.get_path("pending.erin")).unwrap();
+        file.merge_approvals(OperationFile::load(&self.get_path("pending.frank")).unwrap())
+            .unwrap();
+        let time_ms = client.get_cluster_time().await.unwrap();
+        let transaction = file.proposal.create_transaction(&file.approvals, time_ms);
+        assert!(commit_transaction(client, transaction).await.inclusion.entry.result.is_success());
     }
 
     fn start_archive_node(&self) -> ArchiveNode {
@@ -296,13 +326,7 @@ async fn a_chain_of_release_0_4_0_continues_with_its_sealed_bids_loans_and_archi
     let alice = client.get_account(fixture.load_key("alice").get_public_key()).await.unwrap();
     assert_eq!((alice.value.unwrap().balance_cents, interest_cents), (46_499_900, 0));
 
-    let archive_node = fixture.start_archive_node();
-    let height = fixture.cluster.wait_for_status(0, |_| true).await.committed_height;
-    wait_until(async || {
-        client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
-    })
-    .await;
-    drop(archive_node);
+    let height = fixture.archive_committed_blocks(&client).await;
     fixture.assert_statements_add_up(&client).await;
     fixture.assert_catch_up_across_rules(3, RulesVersion::V3).await;
     assert!(fixture.verify_archive().await.intact_height >= height);
@@ -316,11 +340,7 @@ async fn a_chain_of_release_0_5_0_continues_with_its_proposals_references_and_au
     let [operator, erin] = ["operator", "erin"].map(|name| fixture.load_key(name));
     fixture.assert_released_positions(&client).await;
 
-    let mut file = OperationFile::load(&fixture.get_path("pending.erin")).unwrap();
-    file.merge_approvals(OperationFile::load(&fixture.get_path("pending.frank")).unwrap()).unwrap();
-    let time_ms = client.get_cluster_time().await.unwrap();
-    let transaction = file.proposal.create_transaction(&file.approvals, time_ms);
-    assert!(commit_transaction(&client, transaction).await.inclusion.entry.result.is_success());
+    fixture.assert_pending_proposal_succeeds(&client).await;
     let (recipient, reference) = (erin.get_public_key(), "FW 1".into());
     let issue = Operation::IssueMoney { recipient, amount_cents: 500_000, reference };
     let result = commit_operation(&client, &operator, issue).await;
@@ -330,22 +350,48 @@ async fn a_chain_of_release_0_5_0_continues_with_its_proposals_references_and_au
 
     let client = fixture.restart_validators(3, 180_000).await;
     for (name, expected_cents) in [("auction-open", 9_500_000), ("auction-lending", 800_000)] {
-        let id = fixture.get_auction_id(name);
-        await_with_timeout(client.wait_for_auction_result(id)).await.unwrap();
-        let blocks = client.get_auction_history(id).await.unwrap();
-        let audit_file = AuditFile::new(&client.get_known_configurations(), id, blocks).unwrap();
-        let audit = audit_file.verify(fixture.cluster.chain.context.clone()).unwrap();
-        assert_eq!(audit.auction.get_result().unwrap().total_awarded_cents, expected_cents);
+        assert_eq!(fixture.audit_result(&client, name).await.total_awarded_cents, expected_cents);
     }
 
-    let archive_node = fixture.start_archive_node();
-    let height = fixture.cluster.wait_for_status(0, |_| true).await.committed_height;
+    let height = fixture.archive_committed_blocks(&client).await;
+    fixture.assert_catch_up_across_rules(3, RulesVersion::V4).await;
+    assert!(fixture.verify_archive().await.intact_height >= height);
+}
+
+#[tokio::test]
+async fn a_chain_of_release_0_6_0_continues_and_its_open_auctions_keep_their_rules() {
+    let mut fixture = Fixture::unpack(RELEASE_0_6_0);
+    fs::remove_dir_all(&fixture.cluster.configs[3].data_directory).unwrap();
+    let client = fixture.restart_validators(3, 5000).await;
+    fixture.assert_released_positions(&client).await;
+    fixture.assert_pending_proposal_succeeds(&client).await;
+    let (recipient, reference) = (fixture.load_key("erin").get_public_key(), "FW 1".into());
+    let issue = Operation::IssueMoney { recipient, amount_cents: 500_000, reference };
+    let result = commit_operation(&client, &fixture.load_key("operator"), issue).await;
+    assert_eq!(result, TransactionResult::PaymentAlreadyApplied);
+
+    // The cutoffs are 165 to 174 s after the fixture's last transaction.
+    let client = fixture.restart_validators(3, 160_000).await;
+    for (name, expected_cents, expected_rate_ppm) in [
+        ("auction-suspended", 200_000, 38_000),
+        // It includes the 1,000.00 that a scoped key lends at -10%.
+        ("auction-open", 9_600_000, 44_000),
+        // Bob's credit goes to his first bid, and not to the one with the better rate.
+        ("auction-lending", 6_000_000, 51_000),
+    ] {
+        let result = fixture.audit_result(&client, name).await;
+        assert_eq!(result.total_awarded_cents, expected_cents);
+        assert_eq!(result.stop_out_rate_ppm, Some(expected_rate_ppm));
+    }
+
+    let client = fixture.restart_validators(3, 300_000).await;
+    let id = LoanId { auction_id: fixture.get_auction_id("auction-extended"), index: 0 };
     wait_until(async || {
-        client.list_archives().await.unwrap()[0].confirmation.unwrap().height >= height
+        client.get_loan(id).await.unwrap().value.unwrap().status == LoanStatus::Repaid
     })
     .await;
-    drop(archive_node);
-    fixture.assert_catch_up_across_rules(3, RulesVersion::V4).await;
+    let height = fixture.archive_committed_blocks(&client).await;
+    fixture.assert_catch_up_across_rules(3, RulesVersion::V5).await;
     assert!(fixture.verify_archive().await.intact_height >= height);
 }
 

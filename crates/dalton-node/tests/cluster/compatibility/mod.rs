@@ -28,6 +28,7 @@ const RELEASE_0_4_0: &str = "0.4.0.tar.xz";
 const RELEASE_0_5_0: &str = "0.5.0.tar.xz";
 /// Its validators abort at every start of that release.
 const RELEASE_0_5_0_ABORTED: &str = "0.5.0-aborted.tar.xz";
+const RELEASE_0_6_0: &str = "0.6.0.tar.xz";
 
 struct Fixture {
     cluster: Cluster,
@@ -150,6 +151,7 @@ fn released_certificates_and_public_files_load_and_verify() {
         (RELEASE_0_3_0, 23),
         (RELEASE_0_4_0, 31),
         (RELEASE_0_5_0, 44),
+        (RELEASE_0_6_0, 36),
     ] {
         let fixture = Fixture::unpack(release);
         let (certificates, context) = (fixture.list_certificates(), &fixture.cluster.chain.context);
@@ -180,6 +182,9 @@ fn released_audit_files_verify() {
         (RELEASE_0_3_0, "missed", 1, 55_000),
         (RELEASE_0_4_0, "first", 2, 51_000),
         (RELEASE_0_5_0, "first", 2, 51_000),
+        (RELEASE_0_6_0, "first", 3, 51_000),
+        (RELEASE_0_6_0, "missed", 1, 55_000),
+        (RELEASE_0_6_0, "extended", 2, 39_000),
     ] {
         let fixture = Fixture::unpack(release);
         let bytes = fs::read(fixture.get_path(&format!("audits/{name}.bin"))).unwrap();
@@ -198,6 +203,7 @@ fn released_blocks_replay_to_the_same_headers_from_genesis_and_from_each_snapsho
         (RELEASE_0_3_0, 4, RulesVersion::V2),
         (RELEASE_0_4_0, 4, RulesVersion::V3),
         (RELEASE_0_5_0, 4, RulesVersion::V4),
+        (RELEASE_0_6_0, 4, RulesVersion::V5),
     ] {
         let fixture = Fixture::unpack(release);
         for index in 0..directory_count {
@@ -214,7 +220,7 @@ fn released_blocks_replay_to_the_same_headers_from_genesis_and_from_each_snapsho
 
 #[tokio::test]
 async fn a_released_archive_verifies() {
-    for release in [RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_0_4_0, RELEASE_0_5_0] {
+    for release in [RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_0_4_0, RELEASE_0_5_0, RELEASE_0_6_0] {
         let summary = Fixture::unpack(release).verify_archive().await;
         assert!(summary.block_count >= 300 && summary.snapshot_count > 0, "{summary:?}");
     }
