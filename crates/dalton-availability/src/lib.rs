@@ -19,6 +19,7 @@ pub mod dissemination;
 pub mod fetcher;
 mod flow_control;
 mod message;
+mod refusal_cause;
 mod send_queues;
 mod timely_bids;
 mod timing;
@@ -30,6 +31,7 @@ pub use self::batch_exchange::fetching::MAX_REQUESTED_BATCH_COUNT;
 pub use self::batch_exchange::{BatchArrival, BatchExchange, ReceivedBatch};
 pub use self::batch_pool::{BatchPool, VoteKind};
 pub use self::message::{Message, StoredBlock, get_batch_priority};
+pub use refusal_cause::RefusalCause;
 
 /// The shared state, with an output for this crate's messages.
 pub type Environment = dalton_replica::Environment<dyn Output<Message>>;

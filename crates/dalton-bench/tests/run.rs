@@ -109,6 +109,25 @@ fn packet_loss_and_a_behaviour_with_a_start_time_lose_no_transaction() {
 }
 
 #[test]
+fn a_run_with_private_reads_settles_a_sealed_auction_and_shows_where_the_time_goes() {
+    let directory = create_directory(&format!(
+        "{}private_reads = true\n[[sealed_auctions]]\ncutoff_s = 12\nnotice_s = 8\nbidder_count = 4",
+        BASE_SCENARIO.replace("duration_s = 3", "duration_s = 15")
+    ));
+    let output = create_run_command(&directory).arg("--keep-logs").output().unwrap();
+    let report = assert_all_certified(&output);
+    assert_eq!(report["settled_auction_count"], 1, "{report:#}");
+    let run = fs::read_dir(directory.path().join("data")).unwrap().next().unwrap().unwrap();
+    let config = fs::read_to_string(run.path().join("validator-0/config.toml")).unwrap();
+    assert!(config.contains("read_access = \"private\""), "{config}");
+    let table = &report["time_tables"][0];
+    assert_eq!(table["phases"][5]["name"], "committed", "{table:#}");
+    let mut rows = table["usage"].as_array().unwrap().iter();
+    let protocol_row = rows.find(|row| row["name"] == "thread_protocol").unwrap();
+    assert!(protocol_row["mean"].as_f64() > Some(0.0), "{table:#}");
+}
+
+#[test]
 fn missed_expectation_exits_with_1() {
     let directory =
         create_directory("warm_up_s = 0\nduration_s = 0.5\n[expect]\nvalidator_count.min = 5");

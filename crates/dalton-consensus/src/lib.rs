@@ -12,7 +12,9 @@ mod missing_blocks;
 mod replica;
 mod timing;
 
-pub use dalton_availability::{AdmissionClass, StoredBlock, UNKNOWN_CUTOFF_MS, dissemination};
+pub use dalton_availability::{
+    AdmissionClass, RefusalCause, StoredBlock, UNKNOWN_CUTOFF_MS, dissemination,
+};
 pub use dalton_bft::{NewView, NewViewSignature, StartView, get_leader};
 pub use dalton_closes::{CloseMessage, block_rule, cutoff};
 pub use dalton_replica::{Hello, Identity, NewViewContent, Status, Suspicion, schedule};

@@ -1,6 +1,7 @@
 //! What happened in a run: what the validators observed, and what the clients sent and got.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use dalton_consensus::RefusalCause;
 use dalton_types::{
     AuctionId, BatchId, BlockHeader, BlockRecord, CloseStatus, CorrectedTime, Digest, Epoch,
     Height, InclusionProof, NANOSECONDS_PER_MILLISECOND, Phase, SealedAuction, SourceTime, Stake,
@@ -172,7 +173,7 @@ pub enum Observation {
     SealingRound {
         duration_ms: u64,
     },
-    BidRefused(TransactionKey),
+    BidRefused(TransactionKey, RefusalCause),
 }
 
 /// What a Byzantine validator has done.

@@ -284,7 +284,9 @@ impl<S: ObservationSink> StateMachine for Recorder<S> {
         if let Some(id) = bid_id {
             self.record_observation(match result {
                 Ok(()) => Observation::BidAccepted(id.into()),
-                Err(_) => Observation::BidRefused(id.into()),
+                Err(_) => {
+                    Observation::BidRefused(id.into(), self.get_validator().get_refusal_cause())
+                }
             });
         }
         result

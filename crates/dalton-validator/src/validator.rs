@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dalton_clock::{Calibration, Clock};
-use dalton_consensus::{AdmissionClass, Handover, Identity, Message, Replica, UNKNOWN_CUTOFF_MS};
+use dalton_consensus::{
+    AdmissionClass, Handover, Identity, Message, RefusalCause, Replica, UNKNOWN_CUTOFF_MS,
+};
 use dalton_ledger::{Ledger, Snapshot};
 use dalton_sealing::Coordinator;
 use dalton_sync::Progress;
@@ -41,6 +43,7 @@ pub struct Validator {
     auditor: Auditor,
     release_reporter: ReleaseReporter,
     bid_reserve: BidReserve,
+    refusal_cause: RefusalCause,
     rate_probe: RateProbe,
     sealing: Option<Coordinator>,
     opening: OpeningScheduler,
@@ -83,6 +86,7 @@ impl Validator {
             clock,
             auditor: Auditor::default(),
             release_reporter: ReleaseReporter::default(),
+            refusal_cause: RefusalCause::Other,
             bid_reserve: BidReserve::default(),
             rate_probe: RateProbe::default(),
             sealing: None,
@@ -113,6 +117,11 @@ impl Validator {
     /// Its context is that of the current epoch.
     pub fn get_identity(&self) -> &Identity {
         self.replica.get_identity()
+    }
+
+    /// Returns why the last submission was refused, if it was.
+    pub fn get_refusal_cause(&self) -> RefusalCause {
+        self.refusal_cause
     }
 
     pub fn get_ledger(&self) -> &Ledger {
@@ -568,6 +577,7 @@ impl StateMachine for Validator {
         self.update_clock(now);
         let auction_id = transaction.get_body().operation.get_bid_auction();
         let result = self.admit_transaction(now, transaction);
+        self.refusal_cause = self.replica.take_refusal_cause();
         if auction_id.is_some() && result == Err(Refusal::Overloaded) {
             self.record_refused_bid(auction_id, Duration::ZERO);
         }

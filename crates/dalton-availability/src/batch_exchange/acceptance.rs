@@ -57,13 +57,13 @@ impl BatchExchange {
         };
         let queue =
             Some(self.flow.get_queue_limit(self.builder.get_waiting_transfer_bytes(), size_bytes));
-        self.builder.admit_transaction(
-            env.now,
-            transaction,
-            class,
-            cutoff_ms,
-            FlowLimits { link, queue },
-        )?;
+        let limits = FlowLimits { link, queue };
+        if let Err(cause) =
+            self.builder.admit_transaction(env.now, transaction, class, cutoff_ms, limits)
+        {
+            self.refusal_cause = cause;
+            return Err(Refusal::Overloaded);
+        }
         if cutoff_ms.is_some() {
             self.flow.record_bid(env, size_bytes);
             self.timely_bids.record_admission(now_ms, id);

@@ -65,6 +65,8 @@ pub struct BatchExchange {
     flow: FlowController,
     /// If set, chunks stay small whatever the size of packets.
     has_slow_links: bool,
+    /// Of the last submission, if that was refused.
+    pub refusal_cause: crate::RefusalCause,
     pub timely_bids: TimelyBids,
     /// The last bid slot that an earlier process reserved.
     inherited_bid_slot_ms: Timestamp,
@@ -97,6 +99,7 @@ impl BatchExchange {
             pending_resends: BTreeMap::new(),
             flow: FlowController::default(),
             has_slow_links: false,
+            refusal_cause: crate::RefusalCause::Other,
             timely_bids: TimelyBids::default(),
             inherited_bid_slot_ms: env.outbox.get_slot_reservation().get_durable_ms(SlotKind::Bid),
             signatures: SignatureRegistry::default(),

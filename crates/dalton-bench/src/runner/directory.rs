@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use dalton_node::{ArchiveConfig, NodeConfig, SourceClockEmulation};
+use dalton_client::{ClientConfig, Endpoint, files};
+use dalton_node::{ArchiveConfig, NodeConfig, ReadAccess, SourceClockEmulation};
 use dalton_simulator::byzantine::find_chain_name;
 use dalton_simulator::plan::Plan;
 use dalton_simulator::scenario::{Scenario, ScenarioError};
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 const RUN_FILE: &str = "run.json";
 /// Covers every file that this crate adds to the layout.
-const DIRECTORY_VERSION: u8 = 2;
+const DIRECTORY_VERSION: u8 = 3;
 
 /// A scenario's text and its seed, from which every process of a run derives the same plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,9 +113,15 @@ impl RunFile {
         ensure!(!plan.has_liars_by_leader_order(), "only `simulate` has first_leaders");
         ensure!(scenario.operations.is_none(), "only `simulate` has [operations]");
         spec.chain_name = find_chain_name(plan, spec.create_genesis());
+        let load = &scenario.load;
+        ensure!(
+            !load.private_reads || load.idle_connection_count + load.stalled_connection_count == 0,
+            "idle and stalled connections use no TLS, so they require load.private_reads = false"
+        );
+        let read_access =
+            Some(if load.private_reads { ReadAccess::Private } else { ReadAccess::Public });
         let layout = Layout::create(directory, &spec, |index, config| {
-            // The load generators use neither TLS nor keys.
-            config.read_access = Some(dalton_node::ReadAccess::Public);
+            config.read_access = read_access;
             config.dissemination = scenario.dissemination;
             config.verify_all_signatures = scenario.validators.verify_all_signatures;
             config.limits.reserved_memory_mib = scenario.validators.reserved_memory_mib;
@@ -137,6 +144,16 @@ impl RunFile {
         fs::write(directory.join(RUN_FILE), serde_json::to_vec(self)?)?;
         Ok(layout)
     }
+}
+
+/// Returns the configuration of a client that reads everything, with the first validator's key.
+pub(super) fn create_reader_config(
+    layout: &Layout,
+    endpoints: &[Endpoint],
+) -> Result<ClientConfig> {
+    let key_file = NodeConfig::load(&layout.get_config_file(ValidatorIndex(0)))?.key_file;
+    let key = Arc::new(files::load_private_key(&key_file)?);
+    Ok(ClientConfig { reader: Some(key), ..ClientConfig::new(endpoints.to_vec()) })
 }
 
 /// Returns the files in `directory` whose names end in `.extension`.

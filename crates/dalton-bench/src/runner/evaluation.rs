@@ -5,18 +5,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use dalton_client::{Client, ClientConfig, Endpoint};
+use dalton_client::{Client, Endpoint};
 use dalton_simulator::checker::Checker;
 use dalton_simulator::faults::{FaultEvent, FaultState};
 use dalton_simulator::history::{Observation, Outcome, ReferenceTime, TransactionRecord};
 use dalton_simulator::plan::Plan;
+use dalton_simulator::report::{Report, Resources};
 use dalton_simulator::workload::derive_account_seed;
 use dalton_testnet::Layout;
 use dalton_types::{Height, PrivateKey, Signer, ValidatorIndex, ValidatorMask};
 use tokio::time::{sleep, timeout};
 
-use super::directory::list_files;
+use super::directory::{create_reader_config, list_files};
 use super::record_file::RecordReader;
+use super::usage_table::add_usage_rows;
 
 pub(super) const OBSERVATIONS_EXTENSION: &str = "observations";
 pub(super) type LoggedObservation = (ReferenceTime, Observation);
@@ -58,7 +60,7 @@ impl FinishedRun<'_> {
         let connected = connected.context("the faults leave no quorum to read the chain from")?;
         let honest = connected - self.plan.byzantine;
         // A restarted validator has had to recover the chain from its disk.
-        let mut config = ClientConfig::new(self.endpoints.to_vec());
+        let mut config = create_reader_config(self.layout, self.endpoints)?;
         config.endpoints.retain(|endpoint| honest.contains(endpoint.validator));
         config.endpoints.sort_by_key(|endpoint| !restarted.contains(endpoint.validator));
         let client = Client::new(self.layout.get_context().clone(), config)?;
@@ -94,6 +96,17 @@ impl FinishedRun<'_> {
             checker.add_balance(account as u32, state.map_or(0, |state| state.balance_cents));
         }
         Ok(checker)
+    }
+
+    pub(super) fn create_report(
+        &self,
+        checker: Checker,
+        end: ReferenceTime,
+        resources: Resources,
+    ) -> Result<Report> {
+        let mut report = checker.finish(end, resources);
+        add_usage_rows(&mut report.time_tables, self.layout)?;
+        Ok(report)
     }
 
     /// Passes the faults and all observations until `end` to `checker`, in time order.

@@ -12,7 +12,9 @@ use dalton_simulator::client_routes::list_routes;
 use dalton_simulator::history::{Outcome, Position, Purpose, ReferenceTime, TransactionRecord};
 use dalton_simulator::plan::Plan;
 use dalton_simulator::scenario::SealedAuctionConfig;
-use dalton_simulator::workload::{Accounts, Request, TransactionFactory, Workload};
+use dalton_simulator::workload::{
+    Accounts, Request, TransactionFactory, Workload, derive_account_seed,
+};
 use dalton_types::{ChainContext, PrivateKey, ValidatorIndex};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Runtime};
@@ -275,7 +277,12 @@ fn create_client_config(
 ) -> ClientConfig {
     let routes = list_routes(plan, entry);
     let mut config = ClientConfig::new(endpoints.to_vec());
-    config.is_plaintext = true;
+    if plan.scenario.load.private_reads {
+        let account = entry.to_usize() % plan.scenario.load.account_count;
+        config.reader = Some(Arc::new(PrivateKey::from_seed(&derive_account_seed(plan, account))));
+    } else {
+        config.is_plaintext = true;
+    }
     config.overload_timeout = plan.scenario.load.overload_timeout_ms.map(Duration::from_millis);
     config
         .endpoints

@@ -162,8 +162,9 @@ async fn run_testnet(
     let mut resources = measure_validators(run.layout, &measured)?;
     measure_host(&mut resources, host_usage);
     resources.set_client_statistics(statistics);
+    let report = run.create_report(checker, end, resources)?;
     testnet.check_processes()?;
-    Ok(checker.finish(end, resources))
+    Ok(report)
 }
 
 async fn read_usage_at(time: ReferenceTime) -> Usage {

@@ -14,6 +14,7 @@ mod remote;
 mod upgrade;
 mod uplinks;
 mod usage;
+mod usage_table;
 
 use std::time::{Duration, SystemTime};
 

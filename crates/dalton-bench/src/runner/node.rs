@@ -29,7 +29,7 @@ use super::{control, read_reference_clock};
 /// Real clients have machines of their own. With an equal priority, the generator's few threads
 /// fall behind their schedule whenever the validators' hundreds saturate the host.
 pub(super) const NICE_INCREMENT: i32 = 5;
-const USAGE_INTERVAL: Duration = Duration::from_millis(500);
+const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Runs the validator of `config_file`, which must be in the directory of a run.
 pub fn run_node(config_file: &Path) -> Result<()> {

@@ -164,5 +164,5 @@ pub fn check_directory(directory: &Path) -> Result<Report> {
     let run = FinishedRun { plan, layout: &layout, endpoints: &endpoints, origin, faults: &[] };
     let mut checker = create_runtime(&run.plan)?.block_on(run.read_chain(transactions))?;
     run.replay_logs(&mut checker, end)?;
-    Ok(checker.finish(end, measure_validators(&layout, &measured)?))
+    run.create_report(checker, end, measure_validators(&layout, &measured)?)
 }

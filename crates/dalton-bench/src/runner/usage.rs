@@ -21,10 +21,13 @@ use super::record_file::RecordReader;
 
 pub(super) const USAGE_EXTENSION: &str = "usage";
 /// `USER_HZ`, which is part of the Linux ABI.
-const TICKS_PER_SECOND: f64 = 100.0;
-const BYTES_PER_MB: f64 = 1e6;
+pub(super) const TICKS_PER_SECOND: f64 = 100.0;
+pub(super) const BYTES_PER_MB: f64 = 1e6;
+/// The states of the host's processors, and their columns in /proc/stat.
+pub(super) const HOST_STATES: [(&str, &[usize]); 5] =
+    [("user", &[0, 1]), ("kernel", &[2, 5, 6]), ("disk", &[4]), ("idle", &[3]), ("stolen", &[7])];
 /// The validator's threads that the report lists.
-const THREAD_NAMES: [&str; 9] = [
+pub(super) const THREAD_NAMES: [&str; 9] = [
     "network",
     "protocol",
     "verification",
@@ -68,11 +71,10 @@ pub(super) struct Usage {
     cpu_ticks: Option<u64>,
     peak_rss_kib: Option<u64>,
     written_bytes: Option<u64>,
-    host_cpu_ticks: Option<u64>,
-    stolen_cpu_ticks: Option<u64>,
-    thread_times_ns: Option<[[u64; 2]; THREAD_NAMES.len()]>,
+    pub(super) host_ticks: [Option<u64>; HOST_STATES.len()],
+    pub(super) thread_times_ns: Option<[[u64; 2]; THREAD_NAMES.len()]>,
     /// What a validator has sent to its peers, and to those in other regions.
-    sent_bytes: Option<u64>,
+    pub(super) sent_bytes: Option<u64>,
     wide_area_sent_bytes: Option<u64>,
     /// The space that a validator's data directory takes.
     disk_bytes: Option<u64>,
@@ -85,13 +87,22 @@ impl Usage {
             cpu_ticks: read_columns("/proc/self/stat", "", &[11, 12]),
             peak_rss_kib: read_columns("/proc/self/status", "VmHWM:", &[0]),
             written_bytes: read_columns("/proc/self/io", "write_bytes:", &[0]),
-            host_cpu_ticks: read_columns("/proc/stat", "cpu ", &[0, 1, 2, 5, 6]),
-            stolen_cpu_ticks: read_columns("/proc/stat", "cpu ", &[7]),
+            host_ticks: HOST_STATES.map(|(_, columns)| read_columns("/proc/stat", "cpu ", columns)),
             thread_times_ns: read_thread_times(),
             sent_bytes: None,
             wide_area_sent_bytes: None,
             disk_bytes: None,
         }
+    }
+
+    fn get_host_busy_ticks(&self) -> Option<u64> {
+        let [user, kernel, ..] = self.host_ticks;
+        Some(user? + kernel?)
+    }
+
+    fn get_stolen_ticks(&self) -> Option<u64> {
+        let [.., stolen] = self.host_ticks;
+        stolen
     }
 
     pub(super) fn read_validator(
@@ -159,13 +170,22 @@ fn measure_threads(resources: &mut Resources, spans: &[[Usage; 2]]) {
 }
 
 /// Returns the mean growth per second of a counter, over pairs of a first and a last sample.
-fn compute_rate(spans: &[[Usage; 2]], get_counter: impl Fn(&Usage) -> Option<u64>) -> Option<f64> {
+pub(super) fn compute_rate(
+    spans: &[[Usage; 2]],
+    get_counter: impl Fn(&Usage) -> Option<u64>,
+) -> Option<f64> {
     let (mut growth, mut duration_s) = (0, 0.0);
     for [first, last] in spans {
         growth += get_counter(last)?.saturating_sub(get_counter(first)?);
         duration_s += last.at.get_ms_since(first.at) / 1e3;
     }
     (duration_s > 0.0).then(|| growth as f64 / duration_s)
+}
+
+/// Returns the samples of each of the validator's processes.
+pub(super) fn read_samples(layout: &Layout, validator: ValidatorIndex) -> Result<Vec<Vec<Usage>>> {
+    let paths = list_files(&layout.get_validator_directory(validator), USAGE_EXTENSION)?;
+    paths.iter().map(|path| RecordReader::open(path)?.collect()).collect()
 }
 
 /// Returns the figures of the validators and archives, as means over the time for which each ran in `measured`.
@@ -175,8 +195,7 @@ pub(super) fn measure_validators(
 ) -> Result<Resources> {
     let (mut resources, mut spans) = (Resources::default(), Vec::new());
     for validator in layout.iter_validators() {
-        for path in list_files(&layout.get_validator_directory(validator), USAGE_EXTENSION)? {
-            let mut samples: Vec<Usage> = RecordReader::open(&path)?.collect::<Result<_>>()?;
+        for mut samples in read_samples(layout, validator)? {
             measure_memory(&mut resources, &samples);
             samples.retain(|sample| measured.contains(&sample.at));
             measure_disk(&mut resources, &samples);
@@ -185,7 +204,7 @@ pub(super) fn measure_validators(
     }
     resources.validator_cpu_cores = compute_cpu_cores(&spans);
     resources.stolen_cpu_cores =
-        compute_rate(&spans, |usage| usage.stolen_cpu_ticks).map(|rate| rate / TICKS_PER_SECOND);
+        compute_rate(&spans, Usage::get_stolen_ticks).map(|rate| rate / TICKS_PER_SECOND);
     measure_threads(&mut resources, &spans);
     let compute_mb_per_s = |spans: &[_], get_counter: fn(&Usage) -> _| {
         Some(compute_rate(spans, get_counter)? / BYTES_PER_MB)
@@ -206,5 +225,5 @@ pub(super) fn measure_host(resources: &mut Resources, span: [Usage; 2]) {
     let get_rate =
         |get_counter: fn(&Usage) -> _, unit: f64| Some(compute_rate(&[span], get_counter)? / unit);
     resources.generator_cpu_cores = get_rate(|usage| usage.cpu_ticks, TICKS_PER_SECOND);
-    resources.host_cpu_cores = get_rate(|usage| usage.host_cpu_ticks, TICKS_PER_SECOND);
+    resources.host_cpu_cores = get_rate(Usage::get_host_busy_ticks, TICKS_PER_SECOND);
 }

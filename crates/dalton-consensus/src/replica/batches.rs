@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dalton_availability::dissemination::DisseminationConfig;
-use dalton_availability::{AdmissionClass, BatchArrival};
+use dalton_availability::{AdmissionClass, BatchArrival, RefusalCause};
 use dalton_replica::Timer;
 use dalton_types::{
     Application, Batch, BatchId, CheckedBatch, CopyId, LinkStatus, MonotonicTime, Refusal,
@@ -35,9 +35,15 @@ impl<A: Application> Replica<A> {
             return Err(Refusal::Unavailable);
         }
         if self.time_voter.is_backlog_full() && class == AdmissionClass::Ordinary {
+            self.batches.refusal_cause = RefusalCause::Backlog;
             return Err(Refusal::Overloaded);
         }
         self.batches.admit_transaction(&mut self.env, &self.chain, transaction, class, cutoff_ms)
+    }
+
+    /// Returns the cause of the refusal since the last call.
+    pub fn take_refusal_cause(&mut self) -> RefusalCause {
+        std::mem::replace(&mut self.batches.refusal_cause, RefusalCause::Other)
     }
 
     /// Records for the cutoff vote that a bid, which arrived `age` ago, was refused.

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use dalton_consensus::RefusalCause;
 use dalton_types::{
     CUTOFF_GUARD_MS, CloseStatus, SealedAuction, Timestamp, TransactionResult, ValidatorIndex,
     ValidatorMask,
 };
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 use super::Context;
 use super::clocks::ClockChecker;
@@ -70,8 +71,8 @@ pub(super) struct AuctionChecker {
     extensions: HashMap<TransactionKey, (ReferenceTime, ReferenceTime)>,
     /// The honest validators that accepted each bid, and when.
     acceptances: HashMap<TransactionKey, Vec<(ValidatorIndex, ReferenceTime)>>,
-    /// The bids that an honest validator refused.
-    refused_bids: HashSet<TransactionKey>,
+    /// When honest validators refused each bid, and why.
+    refusals: HashMap<TransactionKey, Vec<(ReferenceTime, RefusalCause)>>,
     /// The close of the last committed block.
     last_close: ReferenceTime,
     safe_lead_ms: f64,
@@ -92,7 +93,7 @@ impl AuctionChecker {
             committed_cutoffs: BTreeSet::new(),
             extensions: HashMap::default(),
             acceptances: HashMap::default(),
-            refused_bids: HashSet::default(),
+            refusals: HashMap::default(),
             last_close: ReferenceTime::default(),
             update_times: Vec::new(),
             safe_lead_ms: context.plan.get_safe_lead_ms(),
@@ -112,8 +113,13 @@ impl AuctionChecker {
         self.acceptances.entry(key).or_default().push((validator, at));
     }
 
-    pub(super) fn add_refusal(&mut self, key: TransactionKey) {
-        self.refused_bids.insert(key);
+    pub(super) fn add_refusal(
+        &mut self,
+        at: ReferenceTime,
+        key: TransactionKey,
+        cause: RefusalCause,
+    ) {
+        self.refusals.entry(key).or_default().push((at, cause));
     }
 
     /// Ignores an `auction` that has its first cutoff.
@@ -338,6 +344,7 @@ impl AuctionChecker {
     ) {
         let report = &mut context.report;
         let (mut probes, mut latencies) = (Vec::new(), Latencies::default());
+        let mut client_latencies: BTreeMap<u16, Latencies> = BTreeMap::new();
         for &(index, bid) in bids {
             let (cutoff, position) =
                 (self.auctions[&index].cutoff, transactions.find_position(bid.key));
@@ -350,10 +357,15 @@ impl AuctionChecker {
                     acceptances.any(|&(_, at)| cutoff.get_ms_since(at) >= self.safe_lead_ms);
                 report.missed_accepted_bid_count += u64::from(is_missed && is_accepted);
                 report.refused_timely_bid_count +=
-                    u64::from(!is_accepted && self.refused_bids.contains(&bid.key));
+                    u64::from(!is_accepted && self.refusals.contains_key(&bid.key));
+                for &(at, cause) in self.refusals.get(&bid.key).into_iter().flatten() {
+                    report.bid_refusals.0[cause as usize] +=
+                        u64::from(cutoff.get_ms_since(at) >= self.safe_lead_ms);
+                }
             }
             if LAST_SECOND_MS.contains(&cutoff.get_ms_since(bid.scheduled_at)) {
                 latencies.add_record(bid);
+                client_latencies.entry(bid.client).or_default().add_record(bid);
             }
             if let Purpose::ProbeBid { lead_ms, .. } | Purpose::SealedProbeBid { lead_ms, .. } =
                 bid.purpose
@@ -369,6 +381,9 @@ impl AuctionChecker {
         let safe_lead_ms = leads_ms.filter(|&lead_ms| Some(lead_ms) > longest_missed_ms).min();
         report.safe_lead_ms = safe_lead_ms.map(f64::from);
         report.bid_latency_p99_ms = latencies.certified_ms.find_quantile(0.99);
+        report.worst_client_bid_latency_p99_ms = (client_latencies.values_mut())
+            .filter_map(|latencies| latencies.certified_ms.find_quantile(0.99))
+            .reduce(f64::max);
         report.bid_uncertified_percent = latencies.find_uncertified_percent();
     }
 }

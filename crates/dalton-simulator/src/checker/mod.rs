@@ -13,11 +13,13 @@ mod block_time;
 mod chain;
 mod clocks;
 mod progress;
+mod propagation_limit;
 mod sealing;
 mod stages;
 mod stalls;
 #[cfg(test)]
 mod tests;
+mod time_table;
 mod transactions;
 mod view_timeout;
 mod votes;
@@ -172,7 +174,7 @@ impl Checker {
                 self.chain.add_arrival(at, validator, id, clock_ms)
             }
             Observation::BidAccepted(key) => self.auctions.add_acceptance(at, validator, key),
-            Observation::BidRefused(key) => self.auctions.add_refusal(key),
+            Observation::BidRefused(key, cause) => self.auctions.add_refusal(at, key, cause),
             Observation::Commit(ref commit) => {
                 if let Some(launched_at) = self.launch_times[validator.to_usize()].take() {
                     update_maximum(
@@ -211,6 +213,7 @@ impl Checker {
             Observation::EpochStarted { epoch, ref stakes } => self.add_epoch(at, epoch, stakes),
             Observation::ViewEntered { epoch, view, leader } => {
                 self.progress.add_view(context, at, (epoch, view), leader);
+                self.stages.set_leader(leader);
             }
             Observation::AuctionClosed { cutoff_ms, status, unconfirmed } => {
                 self.block_time.check_closing(context, cutoff_ms, status);
@@ -355,6 +358,7 @@ impl Checker {
         self.attacks.finish(context, &self.transactions);
         self.transactions.finish(context);
         self.stalls.finish(context);
+        time_table::add_time_tables(context, &mut self.stages, &self.transactions);
         let Context { plan, mut report, .. } = self.context;
         report.silent_validator_count = (plan.get_genesis_validators() - self.active).get_count();
         report.resources = resources;

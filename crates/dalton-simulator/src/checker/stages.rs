@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dalton_types::{Height, ValidatorIndex};
+use dalton_types::{Height, ValidatorIndex, ValidatorMask};
 
 use super::Context;
 use crate::history::{CommitObservation, ReferenceTime};
@@ -19,14 +19,37 @@ pub(super) enum StageBoundary {
 }
 
 const BOUNDARY_COUNT: usize = StageBoundary::CommitSent as usize + 1;
+/// The commit ends the last phase.
+pub(super) const PHASE_COUNT: usize = BOUNDARY_COUNT + 1;
+
+/// One block of the measured period.
+pub(super) struct BlockPhases {
+    pub(super) time: ReferenceTime,
+    pub(super) leader: ValidatorIndex,
+    pub(super) committers: ValidatorMask,
+    pub(super) last_committer: ValidatorIndex,
+    /// From the block's time, with a sample for each validator that passed the phase.
+    pub(super) ends_ms: [Samples; PHASE_COUNT],
+}
 
 #[derive(Default)]
 pub(super) struct StageTimer {
     boundaries: BTreeMap<(ValidatorIndex, Height), [Option<ReferenceTime>; BOUNDARY_COUNT]>,
-    durations_ms: [Samples; BOUNDARY_COUNT + 1],
+    durations_ms: [Samples; PHASE_COUNT],
+    blocks: BTreeMap<Height, BlockPhases>,
+    /// The leader of the view that an honest validator has entered last.
+    leader: ValidatorIndex,
 }
 
 impl StageTimer {
+    pub(super) fn set_leader(&mut self, leader: ValidatorIndex) {
+        self.leader = leader;
+    }
+
+    pub(super) fn iter_blocks(&mut self) -> impl Iterator<Item = &mut BlockPhases> {
+        self.blocks.values_mut()
+    }
+
     pub(super) fn add_boundary(
         &mut self,
         at: ReferenceTime,
@@ -37,7 +60,7 @@ impl StageTimer {
         self.boundaries.entry((validator, height)).or_default()[boundary as usize] = Some(at);
     }
 
-    /// A block counts only at a validator that passed every boundary for it.
+    /// The stages' durations count a block only at a validator that passed every boundary for it.
     pub(super) fn add_commit(
         &mut self,
         context: &Context,
@@ -46,8 +69,27 @@ impl StageTimer {
         commit: &CommitObservation,
     ) {
         let close = ReferenceTime::from_timestamp(commit.time_ms);
-        let Some(boundaries) = self.boundaries.remove(&(validator, commit.height)) else { return };
-        if !context.measured.contains(&close) || boundaries.contains(&None) {
+        let boundaries = self.boundaries.remove(&(validator, commit.height)).unwrap_or_default();
+        if !context.measured.contains(&close) {
+            return;
+        }
+        let block = self.blocks.entry(commit.height).or_insert_with(|| BlockPhases {
+            time: close,
+            leader: self.leader,
+            committers: ValidatorMask::EMPTY,
+            last_committer: validator,
+            ends_ms: Default::default(),
+        });
+        // A restarted validator can commit a block again.
+        if !block.committers.contains(validator) {
+            block.committers |= validator.into();
+            block.last_committer = validator;
+            let ends = boundaries.into_iter().chain([Some(at)]);
+            for (samples, end) in block.ends_ms.iter_mut().zip(ends) {
+                end.into_iter().for_each(|end| samples.add_value(end.get_ms_since(close)));
+            }
+        }
+        if boundaries.contains(&None) {
             return;
         }
         let mut start = close;

@@ -1,15 +1,18 @@
 //! The result of a run. docs/reports.md defines the fields.
 
 mod guarantee;
+mod time_table;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
-use serde::Serialize;
+use dalton_consensus::RefusalCause;
+use serde::{Serialize, Serializer};
 use serde_json::{Map, Value};
 
 pub use self::guarantee::{CaseCount, CaseCounts, Guarantee, Stall, Violation};
+pub use self::time_table::{LastValidator, PhaseRow, TimeTable, UsageRow};
 use crate::history::ReferenceTime;
 use crate::scenario::Bounds;
 
@@ -37,6 +40,7 @@ pub struct Report {
     pub worst_second_latency_p99_ms: Option<f64>,
     pub bid_uncertified_percent: Option<f64>,
     pub bid_latency_p99_ms: Option<f64>,
+    pub worst_client_bid_latency_p99_ms: Option<f64>,
     pub send_lateness_p99_ms: Option<f64>,
     pub peak_committed_tx_per_s: Option<f64>,
     pub peak_uncertified_percent: Option<f64>,
@@ -83,6 +87,8 @@ pub struct Report {
     pub unconfirmed_honest_count: u64,
     pub missed_accepted_bid_count: u64,
     pub refused_timely_bid_count: u64,
+    #[serde(flatten)]
+    pub bid_refusals: RefusalCounts,
     pub safe_lead_ms: Option<f64>,
     pub missed_bid_count: Option<u64>,
     pub late_bids_counted: Option<u64>,
@@ -99,6 +105,7 @@ pub struct Report {
     pub resources: Resources,
     #[serde(flatten)]
     pub cases: CaseCounts,
+    pub time_tables: Vec<TimeTable>,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
     /// Missed `[expect]` bounds, and failures of the run such as a validator that exited.
@@ -124,6 +131,17 @@ pub struct StageFigures {
     pub stage_prepare_p99_ms: Option<f64>,
     pub stage_commit_sync_p99_ms: Option<f64>,
     pub stage_commit_p99_ms: Option<f64>,
+}
+
+/// Honest validators' refusals of timely bids, indexed by [`RefusalCause`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RefusalCounts(pub [u64; RefusalCause::NAMES.len()]);
+
+impl Serialize for RefusalCounts {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let names = RefusalCause::NAMES.map(|cause| format!("refused_bid_{cause}_count"));
+        serializer.collect_map(names.into_iter().zip(self.0))
+    }
 }
 
 /// Sealing keys and sealed auctions, warm-up included.
@@ -281,6 +299,7 @@ impl Report {
             ("latency_", "uncertified_", self.uncertified_percent),
             ("worst_second_latency_", "uncertified_", self.uncertified_percent),
             ("bid_latency_", "bid_uncertified_", self.bid_uncertified_percent),
+            ("worst_client_bid_latency_", "bid_uncertified_", self.bid_uncertified_percent),
             ("peak_latency_", "peak_uncertified_", self.peak_uncertified_percent),
         ] {
             if let Some(percent) = percent.filter(|&percent| percent > 0.0)
@@ -329,6 +348,7 @@ impl fmt::Display for Report {
         for (name, value) in self.list_figures().iter().filter(|(_, value)| !value.is_null()) {
             writeln!(formatter, "{name:<32}{:>12}", format_figure(value))?;
         }
+        self.time_tables.iter().try_for_each(|table| write!(formatter, "{table}"))?;
         for Violation { guarantee, detail, stalls, .. } in &self.violations {
             writeln!(formatter, "violation of {:?}: {detail}", guarantee.get_name())?;
             for Stall { validator, is_slow_sync, start_s, duration_ms } in stalls {

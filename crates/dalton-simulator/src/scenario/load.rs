@@ -22,6 +22,8 @@ pub struct LoadConfig {
     pub stalled_connection_count: usize,
     /// See `dalton_client::ClientConfig::overload_timeout`.
     pub overload_timeout_ms: Option<u64>,
+    /// Whether real nodes have private reads, so that clients use TLS and keys.
+    pub private_reads: bool,
     pub account_count: usize,
     pub zipf_skew: f64,
     pub expiry_ms: u64,
@@ -40,6 +42,7 @@ impl Default for LoadConfig {
             idle_connection_count: 0,
             stalled_connection_count: 0,
             overload_timeout_ms: None,
+            private_reads: false,
             account_count: 1000,
             zipf_skew: 1.0,
             expiry_ms: DEFAULT_EXPIRY_MS,

@@ -3,6 +3,8 @@
 use dalton_types::{AuctionPhase, CloseStatus};
 
 use super::sealing::create_auction_state;
+use dalton_consensus::RefusalCause;
+
 use super::*;
 
 const VIOLATED: &[Guarantee] = &[Guarantee::TimelyInclusion];
@@ -86,12 +88,17 @@ fn timely_bid_counts_as_refused_unless_an_honest_validator_accepted_it_by_the_sa
             history.certify(Purpose::Bid { auction: 0 }, sent_ms, TransactionResult::BidInTime);
         let key = history.transactions[bid].key;
         for &validator in refusers {
-            history.observe(sent_ms, validator, Observation::BidRefused(key));
+            history.observe(sent_ms, validator, Observation::BidRefused(key, RefusalCause::Link));
         }
         if let Some(accepted_ms) = accepted_ms {
             history.observe(accepted_ms, 2, Observation::BidAccepted(key));
         }
-        assert_eq!(history.assert_violations(&[]).refused_timely_bid_count, expected_count);
+        let report = history.assert_violations(&[]);
+        assert_eq!(report.refused_timely_bid_count, expected_count);
+        let figures = serde_json::to_value(report).unwrap();
+        let refusal_count = if sent_ms == 4000 { refusers.len() } else { 0 };
+        assert_eq!(figures["refused_bid_link_count"], refusal_count);
+        assert_eq!(figures["refused_bid_slot_count"], 0);
     }
 }
 
