@@ -205,7 +205,14 @@ impl Store {
     pub(crate) async fn create_object(&self, path: &Path, bytes: Bytes) -> Result<bool> {
         let writer = self.select_writer(path).await?;
         match writer.put_opts(path, bytes.into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            // The library also gives this error for a 409 that outlasts its retries, and for a
+            // directory at `path`. Neither has stored anything.
+            Err(error @ object_store::Error::AlreadyExists { .. }) => {
+                match self.objects.head(path).await {
+                    Err(object_store::Error::NotFound { .. }) => Err(error.into()),
+                    result => Ok(result.map(|_| false)?),
+                }
+            }
             result => Ok(result.map(|_| true)?),
         }
     }

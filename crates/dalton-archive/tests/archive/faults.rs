@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use dalton_archive::testing::append_blocks;
 use dalton_archive::*;
 use dalton_types::{Digest, Height, TransactionId};
 use futures_util::future::try_join_all;
 use futures_util::stream::BoxStream;
+use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RetryConfig,
 };
-use tokio::io::{AsyncReadExt, copy};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::*;
@@ -26,6 +28,8 @@ struct FaultyStore {
     /// The first failing write takes effect, as if only its response were lost.
     applies_failed_write: bool,
     ignores_conditions: bool,
+    /// The writes of the paths that contain this text go to this store instead.
+    conflict: Option<(String, Arc<dyn ObjectStore>)>,
 }
 
 impl FaultyStore {
@@ -35,6 +39,7 @@ impl FaultyStore {
             remaining_write_count: write_count.into(),
             applies_failed_write: false,
             ignores_conditions: false,
+            conflict: None,
         }
     }
 
@@ -66,7 +71,8 @@ impl ObjectStore for FaultyStore {
             let _ = self.inner.put_opts(path, data.clone(), options.clone()).await;
         }
         self.check_available()?;
-        self.inner.put_opts(path, data, options).await
+        let conflict = self.conflict.as_ref().filter(|(text, _)| path.as_ref().contains(text));
+        conflict.map_or(&self.inner, |(_, store)| store).put_opts(path, data, options).await
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> StoreResult<GetResult> {
@@ -220,4 +226,70 @@ async fn an_upload_that_is_cut_off_leaves_no_object() {
     assert_eq!(store.list_paths("").await, [Path::from("root")]);
     let archive = history.write_archive(&store.store, WINDOW_MS).await.unwrap();
     assert_eq!(verify_first_window(&archive).await.unwrap(), Height(1));
+}
+
+/// Serves an empty bucket that answers each write with 409, as S3 does during a concurrent delete.
+async fn serve_conflicts(listener: TcpListener) {
+    while let Ok((mut connection, _)) = listener.accept().await {
+        let mut request = Vec::new();
+        while !request.ends_with(b"\r\n\r\n") {
+            request.push(connection.read_u8().await.unwrap());
+        }
+        let status = if request.starts_with(b"PUT") { "409 Conflict" } else { "404 Not Found" };
+        let response =
+            format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+        connection.write_all(response.as_bytes()).await.unwrap();
+        // Closing with an unread body would reset the connection.
+        let _ = connection.read_to_end(&mut request).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lasting_conflict_stores_no_tail_and_no_empty_index() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let bucket = AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_bucket_name("bucket")
+        .with_access_key_id("id")
+        .with_secret_access_key("secret")
+        .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() });
+    let bucket: Arc<dyn ObjectStore> = Arc::new(bucket.build().unwrap());
+    tokio::spawn(serve_conflicts(listener));
+    let mut history = History::new();
+    [1000, 2000, 2 * WINDOW_MS, 3 * WINDOW_MS]
+        .into_iter()
+        .for_each(|it| history.add_transfers(it, 1));
+    let create_writer = async |store: &TestStore, path_part: String| {
+        let conflict = Some((path_part, bucket.clone()));
+        let faulty = FaultyStore { conflict, ..FaultyStore::new(store, i64::MAX) };
+        let faulty = Store::new(Arc::new(faulty), "faulty".into());
+        let archive = Archive::open_or_create(faulty, history.get_context(), WINDOW_MS);
+        let archive = archive.await.unwrap();
+        let mut writer = ArchiveWriter::new(archive.clone());
+        writer.append_block(history.blocks[0].clone()).await.unwrap();
+        (archive.get_window_number(history.blocks[0].record.header.time_ms), writer)
+    };
+
+    let store = TestStore::new();
+    let (first_number, mut writer) = create_writer(&store, "tails/".into()).await;
+    writer.start_tail_upload(Duration::ZERO).await.unwrap();
+    writer.append_block(history.blocks[1].clone()).await.unwrap();
+    // The writer learns of a failed upload when it starts the next.
+    let wait_for_failure = async {
+        while writer.check_tail_upload().is_ok() {
+            writer.start_tail_upload(Duration::ZERO).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), wait_for_failure).await.unwrap();
+    assert!(writer.check_tail_upload().unwrap_err().contains("409"));
+
+    let store = TestStore::new();
+    let (_, mut writer) = create_writer(&store, format!("{:012}", first_number + 1)).await;
+    for block in &history.blocks[1..3] {
+        writer.append_block(block.clone()).await.unwrap();
+    }
+    let error = writer.append_block(history.blocks[3].clone()).await.unwrap_err();
+    assert!(error.to_string().contains("409"), "{error}");
 }
