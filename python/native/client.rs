@@ -213,6 +213,9 @@ impl Client {
             Ok(Err(error @ LookupError::UnknownAuction(_))) => {
                 Err(NotFoundError::new_err(format!("{error}{pruning_hint}")))
             }
+            Ok(Err(error @ LookupError::UnknownAccount { .. })) => {
+                Err(NotFoundError::new_err(error.to_string()))
+            }
             Ok(Err(error @ LookupError::NotRetained)) => {
                 Err(UnavailableError::new_err(format!("{error}{pruning_hint}")))
             }

@@ -76,7 +76,11 @@ impl Lookup {
             Self::Loans { account } => {
                 let fetch_page =
                     |last: Option<&Loan>| client.list_loans(account, last.map(|it| it.id));
-                format_json(fetch_pages(fetch_page).await?)
+                let loans = fetch_pages(fetch_page).await?;
+                if loans.is_empty() {
+                    client.check_registration(account).await?;
+                }
+                format_json(loans)
             }
             Self::BalanceAt { account, time_ms } => {
                 format_json(client.get_balance_at(account, time_ms).await?)

@@ -5,7 +5,17 @@ from pathlib import Path
 
 import pytest
 
-from dalton_ledger import Client, EventCertificate, FormatError, LoanId, UnavailableError
+from dalton_ledger import (
+    Client,
+    EventCertificate,
+    FormatError,
+    LoanId,
+    NotFoundError,
+    PrivateKey,
+    Roles,
+    UnavailableError,
+)
+from dalton_ledger.operations import RegisterAccount
 
 from .cluster import BID, DAY_MS, Cluster, start_cluster
 
@@ -51,6 +61,21 @@ def test_a_stream_and_a_statement_list_the_same_entries(tmp_path: Path) -> None:
         assert account.balance_cents == statement.closing_balance_cents == balances[-1]
         part = client.get_statement(alice, lines[1].time_ms, lines[3].time_ms)
         assert part.lines == statement.lines[1:3]
+
+
+def test_only_an_unregistered_account_is_not_found(cluster: Cluster, client: Client) -> None:
+    unknown, registered = PrivateKey.generate().public_key, PrivateKey.generate().public_key
+    client.execute_operation(cluster.operator, RegisterAccount(registered, Roles()))
+    now_ms = client.get_time_ms() - 1000
+    with pytest.raises(NotFoundError, match="not registered"):
+        client.get_statement(unknown, now_ms)
+    with pytest.raises(NotFoundError, match="not registered"):
+        client.get_balance_at(unknown, now_ms)
+    with pytest.raises(NotFoundError, match="not registered"):
+        client.list_loans(unknown)
+    assert client.get_statement(registered, now_ms).closing_balance_cents == 0
+    assert client.get_balance_at(registered, now_ms) == 0
+    assert client.list_loans(registered) == []
 
 
 def test_invalid_periods_and_cursors_name_their_cause(cluster: Cluster, client: Client) -> None:

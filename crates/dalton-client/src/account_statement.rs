@@ -30,8 +30,16 @@ pub struct AccountStatement {
     pub running: BookedBalance,
     /// The end of the period, which it excludes.
     pub until_ms: Timestamp,
+    history: AccountHistory,
+    /// Whether a balance or an entry has shown that the account exists.
+    has_activity: bool,
+}
+
+/// The verified entries of one account in a period, without balances.
+pub struct AccountHistory {
     client: Client,
     account: PublicKey,
+    unread_period: Range<Timestamp>,
     stream: AccountStream,
 }
 
@@ -44,14 +52,45 @@ impl Client {
         from_ms: Timestamp,
         until_ms: Option<Timestamp>,
     ) -> Result<AccountStatement, LookupError> {
-        let balance_cents = self.get_balance_at(account, from_ms).await?;
+        let balance_cents = self.compute_balance(account, from_ms).await?;
         let until_ms = self.limit_to_history(until_ms.unwrap_or(Timestamp(u64::MAX))).await?;
-        Ok(self.start_statement(account, from_ms..until_ms.max(from_ms), balance_cents))
+        let (opening, until_ms) =
+            (BookedBalance { time_ms: from_ms, balance_cents }, until_ms.max(from_ms));
+        let history = self.read_account_history(account, from_ms..until_ms);
+        let has_activity = balance_cents != 0;
+        Ok(AccountStatement { opening, running: opening, until_ms, history, has_activity })
     }
 
     /// Returns the account's booked balance after all blocks before `time_ms`. It includes funds that a
     /// closed auction or a collection held then, and is 0 before the account's registration.
+    ///
+    /// An account that is still not registered gives [`LookupError::UnknownAccount`], unless the
+    /// client has only archives, which hold no list of accounts.
     pub async fn get_balance_at(
+        &self,
+        account: PublicKey,
+        time_ms: Timestamp,
+    ) -> Result<i128, LookupError> {
+        let balance_cents = self.compute_balance(account, time_ms).await?;
+        if balance_cents == 0 {
+            self.check_inactive_account(account).await?;
+        }
+        Ok(balance_cents)
+    }
+
+    async fn check_inactive_account(&self, account: PublicKey) -> Result<(), LookupError> {
+        if self.0.validators.archives.are_sole_source() {
+            return Ok(());
+        }
+        self.check_registration(account).await.map_err(|error| match error {
+            LookupError::TimedOut { .. } => {
+                LookupError::UnconfirmedAccount { account, detail: error.to_string() }
+            }
+            error => error,
+        })
+    }
+
+    async fn compute_balance(
         &self,
         account: PublicKey,
         time_ms: Timestamp,
@@ -128,8 +167,8 @@ impl Client {
         time_ms: Timestamp,
     ) -> Result<i128, LookupError> {
         let period = known.time_ms.min(time_ms)..known.time_ms.max(time_ms);
-        let (mut statement, mut sum_cents) = (self.start_statement(account, period, 0), 0);
-        while let Some(entries) = statement.read_entries().await? {
+        let (mut history, mut sum_cents) = (self.read_account_history(account, period), 0);
+        while let Some(entries) = history.read_entries().await? {
             let amounts = entries.iter().map(|entry| entry.get_item().get_booked_cents(account));
             sum_cents += amounts.sum::<i128>();
         }
@@ -156,46 +195,53 @@ impl Client {
         self.retry_lookup(look_up_end).await
     }
 
-    fn start_statement(
+    /// `period` must not end after the cluster time.
+    pub fn read_account_history(
         &self,
         account: PublicKey,
-        Range { start, end }: Range<Timestamp>,
-        balance_cents: i128,
-    ) -> AccountStatement {
-        let opening = BookedBalance { time_ms: start, balance_cents };
+        period: Range<Timestamp>,
+    ) -> AccountHistory {
+        let validators = self.0.validators.clone();
         let stream =
-            AccountStream::start(self.0.validators.clone(), account, start.into(), Some(end));
-        AccountStatement {
-            opening,
-            running: opening,
-            until_ms: end,
-            client: self.clone(),
-            account,
-            stream,
-        }
+            AccountStream::start(validators, account, period.start.into(), Some(period.end));
+        AccountHistory { client: self.clone(), account, unread_period: period, stream }
     }
 }
 
 impl AccountStatement {
     /// Returns the next rows, which can be none. Returns `None` at the end, once the closing balance
-    /// has matched [`Client::get_balance_at`]. The lookup timeout applies to each step.
+    /// has matched [`Client::get_balance_at`], whose errors it shares. The lookup timeout applies to
+    /// each step.
     pub async fn read_rows(&mut self) -> Result<Option<Vec<StatementRow>>, LookupError> {
-        let Some(entries) = self.read_entries().await? else {
+        let entries = self.history.read_entries().await?;
+        let AccountHistory { ref client, account, ref unread_period, .. } = self.history;
+        self.running.time_ms = unread_period.start;
+        let Some(entries) = entries else {
             let summed_cents = self.running.balance_cents;
-            let ledger_cents = self.client.get_balance_at(self.account, self.until_ms).await?;
-            let error = LookupError::UnbalancedStatement { summed_cents, ledger_cents };
-            return (summed_cents == ledger_cents).then_some(None).ok_or(error);
+            let ledger_cents = client.compute_balance(account, self.until_ms).await?;
+            if summed_cents != ledger_cents {
+                return Err(LookupError::UnbalancedStatement { summed_cents, ledger_cents });
+            }
+            if !self.has_activity {
+                client.check_inactive_account(account).await?;
+            }
+            return Ok(None);
         };
+        // A transfer to an unregistered account fails, and is no evidence of it.
+        self.has_activity |= entries.iter().any(|it| it.get_item().get_booked_cents(account) != 0);
         let create_row = |entry| {
             let line =
-                StatementLine::with_balance(self.account, &entry, &mut self.running.balance_cents);
+                StatementLine::with_balance(account, &entry, &mut self.running.balance_cents);
             StatementRow { line, entry }
         };
         Ok(Some(entries.into_iter().map(create_row).collect()))
     }
+}
 
-    async fn read_entries(&mut self) -> Result<Option<Vec<StatementEntry>>, LookupError> {
-        if self.running.time_ms >= self.until_ms {
+impl AccountHistory {
+    /// Returns the next entries, which can be none, or `None` at the end of the period.
+    pub async fn read_entries(&mut self) -> Result<Option<Vec<StatementEntry>>, LookupError> {
+        if self.unread_period.is_empty() {
             return Ok(None);
         }
         let state = &self.client.0;
@@ -204,7 +250,7 @@ impl AccountStatement {
                 let detail = state.validators.describe_failures();
                 LookupError::TimedOut { timeout: state.lookup_timeout, detail }
             })??;
-        self.running.time_ms = page.next.time_ms;
+        self.unread_period.start = page.next.time_ms;
         Ok(Some(page.entries))
     }
 }

@@ -6,6 +6,17 @@ use crate::protocol::{StateAnswer, StateQuery};
 use crate::{Client, LookupError, StateAtHeight};
 
 impl Client {
+    /// Fails with [`LookupError::UnknownAccount`] unless a block after this call has the account.
+    pub async fn check_registration(&self, account: PublicKey) -> Result<(), LookupError> {
+        if self.get_account(account).await?.value.is_some() {
+            return Ok(());
+        }
+        // The validators that answer first may not have committed a registration that was just certified.
+        self.get_block_at(self.get_cluster_time().await?).await?;
+        let StateAtHeight { height, value } = self.get_account(account).await?;
+        value.map(drop).ok_or(LookupError::UnknownAccount { account, height })
+    }
+
     /// Returns the account's name, keys and freeze, as more than `f` stake signed them.
     pub async fn get_account_profile(
         &self,

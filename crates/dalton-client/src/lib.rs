@@ -51,7 +51,7 @@ mod upgrade;
 mod validators;
 mod verifier;
 
-pub use account_statement::{AccountStatement, StatementRow};
+pub use account_statement::{AccountHistory, AccountStatement, StatementRow};
 pub use account_stream::AccountStream;
 pub use auctions::{Bid, Page, SAFE_LEAD, seal_bids, seal_proposed_bids};
 pub use authentication::read_system_time_ms;

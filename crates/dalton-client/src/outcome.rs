@@ -124,6 +124,11 @@ pub enum LookupError {
         "neither the ledger nor an archive returned sealed auction {0}, which does not prove that it never existed"
     )]
     UnknownAuction(AuctionId),
+    #[error("account {account} is not registered at height {height}")]
+    UnknownAccount { account: dalton_types::PublicKey, height: Height },
+    /// The history has no entry and no balance of the account, which a mistyped id gives too.
+    #[error("the validators do not tell whether account {account} is registered: {detail}")]
+    UnconfirmedAccount { account: dalton_types::PublicKey, detail: String },
     #[error("auction {0} is neither settled nor voided yet")]
     UnfinishedAuction(AuctionId),
     #[error("no endpoint leads to a voting validator ({detail})")]

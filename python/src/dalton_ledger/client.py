@@ -508,7 +508,7 @@ class Client:
     def get_statement(self, account: bytes, from_ms: int, until_ms: int | None = None) -> Statement:
         """The period excludes `until_ms`, and ends at the present if that is earlier.
 
-        An unregistered account has an empty statement. `get_account` tells whether it exists.
+        An unregistered account raises `NotFoundError`, as in `get_balance_at` and `list_loans`.
         """
         check_value(from_ms, U64)
         if until_ms is not None and check_value(until_ms, U64) <= from_ms:

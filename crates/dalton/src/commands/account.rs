@@ -3,13 +3,13 @@ use dalton_client::{Client, LookupError, StateAtHeight};
 use dalton_types::{Account, Operation, PublicKey, Roles, Timestamp};
 use serde_json::json;
 
-use super::statement::{describe_history_error, parse_instant};
+use super::statement::{describe_history_error, handle_history_error, parse_instant};
 use crate::connection::{HistoryArguments, NamedAccount, ReaderArguments, parse_named_account};
 use crate::format::{
     format_account_key, format_amount, format_roles, format_signed_amount, format_time,
 };
 use crate::input::{parse_new_key, parse_roles};
-use crate::output::{ExitStatus, Output, Report, format_field};
+use crate::output::{Output, Report, format_field};
 use crate::submission::SubmissionArguments;
 
 #[derive(clap::Subcommand)]
@@ -65,8 +65,7 @@ impl Command {
             Self::Get { account, at: Some(time_ms), reader, sources } => {
                 let client = sources.create_client()?;
                 reader.authenticate_client(&client, Some(&account))?;
-                let has_validators = sources.list_sole_archives()?.is_empty();
-                get_past_balance(output, &client, account.id, time_ms, has_validators).await
+                get_past_balance(output, &client, account.id, time_ms).await
             }
             Self::Get { account, at: None, reader, sources } => {
                 anyhow::ensure!(sources.archive_addresses.is_empty(), "--archive needs --at");
@@ -83,12 +82,9 @@ async fn get_past_balance(
     client: &Client,
     public_key: PublicKey,
     time_ms: Timestamp,
-    has_validators: bool,
 ) -> Result<Report> {
-    let cents = client.get_balance_at(public_key, time_ms).await.map_err(describe_history_error)?;
-    if cents == 0 && has_validators {
-        check_past_account(output, client, public_key).await?;
-    }
+    let cents = client.get_balance_at(public_key, time_ms).await;
+    let cents = cents.or_else(|error| handle_history_error(output, error).map(|()| 0))?;
     let mut report = Report::new("", json!({}));
     report.add_field("Account", public_key.to_address(), "public_key", public_key);
     report.add_field(
@@ -101,36 +97,13 @@ async fn get_past_balance(
     Ok(report)
 }
 
-/// Fails for a mistyped account, whose history would otherwise be reported as empty.
-pub(super) async fn check_registration(client: &Client, public_key: PublicKey) -> Result<()> {
-    if client.get_account(public_key).await?.value.is_none() {
-        // The validators that answer first may not have committed a registration that was just certified.
-        client.get_block_at(client.get_cluster_time().await?).await?;
-        get_account(client, public_key).await?;
-    }
-    Ok(())
-}
-
-/// As [`check_registration`], for an answer that archives give without a quorum of validators.
-pub(super) async fn check_past_account(
-    output: Output,
-    client: &Client,
-    public_key: PublicKey,
-) -> Result<()> {
-    check_registration(client, public_key).await.or_else(|error| {
-        let Some(LookupError::TimedOut { .. }) = error.downcast_ref() else { return Err(error) };
-        output.print_notice(&format!(
-            "note: the validators do not tell whether account {public_key} is registered: {error}"
-        ));
-        Ok(())
-    })
-}
-
 async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {
     let StateAtHeight { height, value } = client.get_account(public_key).await?;
     let Some(Account { balance_cents, roles }) = value else {
-        let message = format!("account {public_key} is not registered at height {height}");
-        return Err(ExitStatus::NotFound.create_error(message));
+        return Err(describe_history_error(LookupError::UnknownAccount {
+            account: public_key,
+            height,
+        }));
     };
     let mut report = Report::new("", json!({}));
     report.add_field("Account", public_key.to_address(), "public_key", public_key);

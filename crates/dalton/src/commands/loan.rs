@@ -113,7 +113,10 @@ async fn list_loans(client: &Client, account: PublicKey) -> Result<Report> {
         }
     }
     if loans.is_empty() {
-        super::account::check_registration(client, account).await?;
+        client
+            .check_registration(account)
+            .await
+            .map_err(super::statement::describe_history_error)?;
     }
     let format_row = |[id, role, status, principal, rate, interest, owed]: [&str; 7]| {
         format!(

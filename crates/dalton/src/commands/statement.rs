@@ -13,7 +13,7 @@ use crate::format::{
     format_text_row, format_time, list_csv_balance_fields, list_csv_fields,
 };
 use crate::input::time::{TimeArgument, parse_time};
-use crate::output::{Output, Report};
+use crate::output::{ExitStatus, Output, Report};
 
 const ROWS_PER_TASK: usize = 1024;
 const PROGRESS_TEMPLATE: &str = "{wide_bar} {percent}% of the period, {msg} entries, {elapsed}";
@@ -57,8 +57,18 @@ pub fn describe_history_error(error: LookupError) -> anyhow::Error {
         LookupError::TimeNotReached(time_ms) => {
             anyhow::anyhow!("{} is after the cluster time", format_time(time_ms))
         }
+        LookupError::UnknownAccount { .. } => ExitStatus::NotFound.create_error(error),
         error => error.into(),
     }
+}
+
+/// Succeeds if archives have given an empty history that no quorum of validators can comment on.
+pub fn handle_history_error(output: Output, error: LookupError) -> Result<()> {
+    let LookupError::UnconfirmedAccount { .. } = error else {
+        return Err(describe_history_error(error));
+    };
+    output.print_notice(&format!("note: {error}"));
+    Ok(())
 }
 
 impl Arguments {
@@ -81,13 +91,13 @@ impl Arguments {
         bar.enable_steady_tick(Duration::from_millis(200));
         let statement = client.open_statement(account.id, from, until).await;
         let mut statement = statement.map_err(describe_history_error)?;
-        // A balance or an entry shows that the account exists, without its current state.
-        let mut may_be_mistyped =
-            statement.running.balance_cents == 0 && sources.list_sole_archives()?.is_empty();
+        // Nothing is printed for an account that may be reported as unknown at the end.
+        let mut may_be_mistyped = statement.running.balance_cents == 0;
         let first_ms = from.max(client.get_context().genesis_header.time_ms);
         bar.set_length(statement.until_ms.get_ms_since(first_ms));
         let (mut text, mut entry_count) = (format.format_start(account.id, &statement), 0);
-        while let Some(rows) = statement.read_rows().await? {
+        let end_rows = |error| handle_history_error(output, error).map(|()| None);
+        while let Some(rows) = statement.read_rows().await.or_else(end_rows)? {
             let (mut rows, mut tasks) = (rows.into_iter(), Vec::new());
             while rows.len() > 0 {
                 let (chunk, is_first) =
@@ -112,9 +122,6 @@ impl Arguments {
             bar.set_message(HumanCount(entry_count).to_string());
         }
         bar.finish_and_clear();
-        if may_be_mistyped {
-            super::account::check_past_account(output, &client, account.id).await?;
-        }
         if until > Some(statement.until_ms) {
             let end = format_time(statement.until_ms);
             output.print_notice(&format!("note: the history ends at {end}, before --until"));
