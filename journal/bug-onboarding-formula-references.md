@@ -38,4 +38,4 @@ Both messages now say first to remove a row that an earlier run has issued, as t
 
 That tester also saw the table accept both `MARCH1` and `46447`, that date's serial number, and both `R100` and `R100.00`, a South African amount. Nobody ran a spreadsheet on them.
 Each of the three rounds of rules on shapes has left such pairs, and the last already refuses ordinary references like `WIRE-10`. No rule on one text can cover every spreadsheet and language without refusing most real references.
-The test is `known_issue_a_table_accepts_a_date_without_separator_and_its_serial_number`.
+[A comparison of recipients and amounts](bug-rewritten-references-and-free-text.md) has since replaced all of these rules.

@@ -13,6 +13,7 @@ use super::ceremony::{CeremonyArguments, ContributeArguments};
 use crate::format::{format_amount, format_path, format_recovery_leaders, format_sealing};
 use crate::input::amount::{parse_amount, parse_whole_number};
 use crate::input::columns::{Column, ColumnKind, Substitutes};
+use crate::input::notes::NoteArguments;
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
 use crate::input::{parse_new_key, parse_roles, parse_usable_key};
@@ -86,6 +87,8 @@ pub struct ChainArguments {
     /// The time from `account recover` to the replacement of the keys
     #[arg(long, value_name = "MS", default_value_t = OperatorControls::default().recovery_delay_ms)]
     recovery_delay_ms: u64,
+    #[command(flatten)]
+    notes: NoteArguments,
 }
 
 impl ChainArguments {
@@ -96,7 +99,13 @@ impl ChainArguments {
     pub fn load_accounts(&self, output: Output) -> Result<Vec<GenesisAccount>> {
         let mut accounts = self.account.clone();
         if let Some(path) = &self.accounts_file {
-            accounts.extend(load_records(output, path, ACCOUNT_COLUMNS, parse_account)?);
+            accounts.extend(load_records(
+                output,
+                path,
+                ACCOUNT_COLUMNS,
+                self.notes,
+                parse_account,
+            )?);
         }
         Ok(accounts)
     }
@@ -116,7 +125,8 @@ impl Command {
 fn create_genesis(arguments: CreateArguments, output: Output) -> Result<Report> {
     let (mut validators, accounts) = (arguments.validator, arguments.chain.load_accounts(output)?);
     if let Some(path) = &arguments.validators_file {
-        validators = load_records(output, path, VALIDATOR_COLUMNS, parse_validator)?;
+        validators =
+            load_records(output, path, VALIDATOR_COLUMNS, arguments.chain.notes, parse_validator)?;
     }
     for (index, validator) in validators.iter_mut().enumerate() {
         if validator.name.is_empty() {
@@ -188,10 +198,11 @@ fn load_records<T, const COUNT: usize>(
     output: Output,
     path: &Path,
     columns: [Column; COUNT],
+    notes: NoteArguments,
     parse_record: fn([&str; COUNT]) -> Result<T>,
 ) -> Result<Vec<T>> {
-    let records =
-        read_table_text(path).and_then(|text| parse_records(output, &text, columns, parse_record));
+    let records = read_table_text(path)
+        .and_then(|text| parse_records(output, &text, columns, notes, parse_record));
     records.with_context(|| format!("table file {}", path.display()))
 }
 

@@ -1,8 +1,8 @@
 //! The title and the columns that are not read. They may describe a row, but not change its meaning.
 //!
 //! No word list is complete. So a table is refused for its structure, such as a column of flags or
-//! of text that differs under an unknown heading, and for only a few unambiguous words. The command
-//! quotes whatever else it does not read.
+//! of text that differs under an unknown heading, and for only a few unambiguous words. The user cannot
+//! override that, unlike the check of other text in [`super::notes`].
 
 use std::collections::HashSet;
 
@@ -12,7 +12,7 @@ use super::amount::split_currency;
 use super::scale::states_scale;
 use super::table::{Row, Table, has_listed_word, is_listed, normalize_name, split_words};
 
-const DESCRIPTIVE_HEADINGS: &str = "account* acct address* bank bemerkung* book* branch broker by \
+pub const DESCRIPTIVE_HEADINGS: &str = "account* acct address* bank bemerkung* book* branch broker by \
     client* code comment* company contact counterparty country cpty customer* date datum deal \
     dealer* department desc description desk email entity fund id isin kommentar kunde label lei \
     memo name* no note* notiz* nr number order organi* owner portfolio* purpose ref reference region \
@@ -23,7 +23,7 @@ const COMMENT_HEADINGS: &str = "comment* note* remark*";
 /// The headings of columns that select which rows to use.
 const SELECTOR_HEADINGS: &str = "active enabled includ* send submit valid";
 const STATUS_HEADINGS: &str = "stage status";
-const LIVE_STATUSES: &str = "accepted active amend amended approved confirmed final firm live new ok \
+pub const LIVE_STATUSES: &str = "accepted active amend amended approved confirmed final firm live new ok \
     open ready updated valid";
 const EXCLUSION_WORDS: &str = "annulé* anulad* cancel canceled cancelled cxl* delete deleted \
     disregard draft exclude excluded ignore obsolete storniert superseded void voided withdraw \
@@ -31,7 +31,7 @@ const EXCLUSION_WORDS: &str = "annulé* anulad* cancel canceled cancelled cxl* d
 const EXCLUSION_PHRASES: &str = "donotsend donotsubmit donotuse dontsend dontsubmit dontuse";
 /// These exclude a row only as a whole cell, because ordinary comments contain them too.
 const EXCLUSION_CELLS: &str = "hold onhold pending";
-const TRUE_VALUES: &str = "1 -1 1.0 1.00 1,0 1,00 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
+pub const TRUE_VALUES: &str = "1 -1 1.0 1.00 1,0 1,00 j ja oui true wahr x y yes ✓ ✔ ☑ ✅";
 const FALSE_VALUES: &str = "0 0.0 0.00 0,0 0,00 falsch false faux n nein no non ✗ ✘ ☐ ❌";
 /// The headings of columns that multiply an amount or a rate.
 const SCALE_HEADINGS: &str = "amountunit* factor lotsize multiplier rateunit* scale unit units";
@@ -56,7 +56,7 @@ pub fn quote_descriptions(table: &Table, indexes: impl Iterator<Item = usize>) -
     join_items(items, MAX_QUOTED_ITEM_COUNT)
 }
 
-fn quote_text(text: &str) -> String {
+pub fn quote_text(text: &str) -> String {
     match text.char_indices().nth(MAX_QUOTED_CHARACTER_COUNT) {
         Some((end, _)) => format!("{:?}...", &text[..end]),
         None => format!("{text:?}"),

@@ -5,6 +5,7 @@ pub mod bid_sheet;
 pub mod columns;
 mod currencies;
 mod descriptions;
+pub mod notes;
 pub mod rate;
 pub mod records;
 pub mod reference;

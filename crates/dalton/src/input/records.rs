@@ -6,6 +6,7 @@ use super::amount::{find_group_separator, parse_amount, remove_group_separator, 
 use super::columns::{Column, ColumnKind};
 use super::currencies::check_currencies;
 use super::descriptions::{check_descriptions, quote_descriptions};
+use super::notes::{NoteArguments, check_notes};
 use super::table::{Row, Table};
 use crate::format::format_amount;
 use crate::output::Output;
@@ -22,10 +23,12 @@ pub fn parse_records<T, const COUNT: usize>(
     output: Output,
     text: &str,
     columns: [Column; COUNT],
+    notes: NoteArguments,
     parse_record: impl Fn([&str; COUNT]) -> Result<T>,
 ) -> Result<Vec<T>> {
     let records = Records::read(text, columns)?;
     let values = records.parse_rows(parse_record)?;
+    records.check_notes(notes)?;
     if let Some(warning) = records.format_warning() {
         output.print_notice(&warning);
     }
@@ -101,12 +104,26 @@ impl<const COUNT: usize> Records<COUNT> {
         self.fields.map(|field| field.is_some())
     }
 
+    /// Unlike `unread_indexes`, it includes the columns without values.
+    fn iter_unread_indexes(&self) -> impl Iterator<Item = usize> {
+        let is_unread = |&index: &usize| self.fields.iter().flatten().all(|it| it.index != index);
+        (0..self.table.header.cells.len()).filter(is_unread)
+    }
+
+    /// Refuses free text that the user has not confirmed. Call it last, because any other error is
+    /// more specific.
+    pub fn check_notes(&self, notes: NoteArguments) -> Result<()> {
+        match notes.ignore_notes {
+            true => Ok(()),
+            false => check_notes(&self.table, &Vec::from_iter(self.iter_unread_indexes())),
+        }
+    }
+
     /// Quotes the title and the columns that are not read, beside the row count and the total of
     /// the first amount column. That exposes a scale or an exclusion in any language.
     pub fn format_warning(&self) -> Option<String> {
         let (table, fields) = (&self.table, || self.fields.iter().flatten());
-        let is_unread = |&index: &usize| fields().all(|field| field.index != index);
-        let quotes = quote_descriptions(table, (0..table.header.cells.len()).filter(is_unread));
+        let quotes = quote_descriptions(table, self.iter_unread_indexes());
         if quotes.is_empty() {
             return None;
         }

@@ -25,6 +25,8 @@ fn edited_sheets_double_no_bid() {
         workspace.assert_error(1, &command, expected_cause);
     }
     workspace.assert_error(1, &prepare_command("PK\x03\x04\0", 2), ".xlsx");
+    let command = prepare_command("amount,rate,note\n100,4%\n300,5%,she has changed her mind", 2);
+    workspace.assert_error(1, &command, "line 3: column \"note\" has \"she has changed her mind\"");
     let show = format!("auction show {id} --bidder alice.key");
     assert_eq!(workspace.run_json(0, &show)["auction"]["summary"]["event_count"], 3);
 

@@ -101,6 +101,44 @@ fn two_owners_onboard_a_spreadsheet_and_learn_of_a_reused_reference() {
 }
 
 #[test]
+fn a_rewritten_reference_issues_nothing_without_the_option() {
+    // Each reference, and the form in which a spreadsheet saves it.
+    const REFERENCES: [[&str; 2]; 6] = [
+        ["MARCH1", "46447"],
+        ["48151623420017", "4.81516E+13"],
+        ["2027-0001", "Jan-27"],
+        ["+++090/9337/55493+++", "#NAME?"],
+        ["WIRE-10", "WIRE-10"],
+        ["00123", "123"],
+    ];
+    let workspace = Workspace::new();
+    let _testnet = start_exchange(&workspace);
+    let addresses = REFERENCES.map(|_| generate_address());
+    let write_table = |form_index: usize, last_row: &str| {
+        let format_row =
+            |(address, forms): (_, [&str; 2])| format!("{address},1.00,{}\n", forms[form_index]);
+        let rows = String::from_iter(addresses.iter().zip(REFERENCES).map(format_row));
+        workspace.write_file("a.csv", format!("public_key,amount,reference\n{rows}{last_row}"));
+    };
+    let command = "account onboard a.csv --key exchange.key";
+    write_table(0, "");
+    assert_eq!(get_counts(&workspace.run_json(0, command)), [6, 0, 600, 0]);
+    write_table(1, &format!("{},1.00,WIRE-11", generate_address()));
+    let report = workspace.run_json(4, command);
+    assert_eq!((get_counts(&report), &report["failure_count"]), ([1, 6, 100, 2], &4.into()));
+    assert!(get_text(&report["failures"][0]["message"]).contains("1.00 with reference \"MARCH1\""));
+    let report = workspace.run_json(0, &format!("{command} --allow-repeated-amounts"));
+    assert_eq!(get_counts(&report), [0, 7, 400, 3]);
+
+    // This issuer cannot read the statement of the first.
+    workspace
+        .run_json(0, "account set-roles operator.key --roles operator,issuer --key exchange.key");
+    workspace.write_file("a.csv", format!("account,amount,reference\n{},1.00,1-Mar", addresses[0]));
+    let report = workspace.run_json(4, "account onboard a.csv --key operator.key");
+    assert!(get_text(&report["failures"][0]["message"]).contains("another issuer may have"));
+}
+
+#[test]
 fn a_bad_row_is_named_before_anything_is_sent() {
     let workspace = Workspace::new();
     let (first, second, hexadecimal) =
@@ -108,9 +146,6 @@ fn a_bad_row_is_named_before_anything_is_sent() {
     for (row, expected_cause) in [
         (format!("{first},,,"), "line 3 repeats the public_key of line 2"),
         (format!("{second},1.00,r1,"), "line 3 repeats the reference of line 2"),
-        (format!("{second},1.00,4.81516E+13,"), "line 3: reference \"4.81516E+13\" looks like"),
-        (format!("{second},1.00,17-Jan,"), "has issued this row, remove the row"),
-        (format!("{second},1.00,=A1,"), "has issued this row, remove the row"),
         (format!("{second},1.00,,"), "line 3: an amount needs a reference"),
         (format!("{second},,R2,"), "line 3: reference \"R2\" has no amount"),
         (format!("{second},,,recovery"), "line 3: only the validators grant"),
@@ -124,6 +159,8 @@ fn a_bad_row_is_named_before_anything_is_sent() {
     }
     workspace.write_file("a.csv", format!("Acme,{first}q\nname,public_key\nBank,{second}\n"));
     workspace.assert_error(1, "account onboard a.csv --key a.key", "above the header");
+    workspace.write_file("a.csv", format!("Importi in migliaia\npublic_key\n{first}\n"));
+    workspace.assert_error(1, "account onboard a.csv --key a.key", "line 1: the title has");
     workspace.write_file("a.csv", format!("public_key,balance\n{first},1.00\n"));
     workspace.assert_error(1, "account onboard a.csv --key a.key", "\"balance\" is unknown");
 }

@@ -75,7 +75,7 @@ mod tests {
     fn check_sheet(text: &str, placed: &[(u32, u32)]) -> Result<()> {
         let create_bid =
             |&(bid_id, version)| OpenBid { bid_id, version, is_withdrawn: version == u32::MAX };
-        let sheet = parse_bid_sheet(text, AuctionId([0; 32]), 2, false).unwrap();
+        let sheet = parse_bid_sheet(text, AuctionId([0; 32]), 2, <_>::default()).unwrap();
         assert!(depends_on_placed_bids(&sheet));
         check_amendments(&sheet, &placed.iter().map(create_bid).collect::<Vec<_>>())
     }

@@ -16,7 +16,7 @@ use crate::format::{
     format_amount, format_bid_content, format_deadline, format_name, format_phase, format_rate,
 };
 use crate::input::amount::parse_amount;
-use crate::input::bid_sheet::{BidSheet, parse_bid_sheet};
+use crate::input::bid_sheet::{BidSheet, SheetOptions, parse_bid_sheet};
 use crate::input::rate::parse_rate;
 use crate::input::text::read_table_text;
 use crate::output::{ExitStatus, Output, Report};
@@ -41,12 +41,8 @@ pub struct BidArguments {
     /// A CSV file with the columns amount and rate, and optionally bid_id and version
     #[arg(long, value_name = "FILE", conflicts_with = "bid_id")]
     sheet: Option<PathBuf>,
-    /// State that a row whose amount is the sum of the other rows is a bid
-    #[arg(long, conflicts_with = "amount")]
-    no_total_row: bool,
-    /// Send nothing unless the sheet's amounts add up to this
-    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, conflicts_with = "amount")]
-    expect_total: Option<u64>,
+    #[command(flatten)]
+    sheet_options: SheetOptions,
     /// Distinguishes the sender's bids in one auction
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     bid_id: u32,
@@ -146,13 +142,9 @@ impl BidArguments {
         let Some(path) = &self.sheet else { return Ok(None) };
         read_table_text(path)
             .and_then(|text| {
-                let sheet =
-                    parse_bid_sheet(&text, self.auction, self.bid_version, self.no_total_row)?;
-                if let Some(expected_cents) = self.expect_total {
-                    sheet.check_total(expected_cents)?;
-                }
-                Ok(Some(sheet))
+                parse_bid_sheet(&text, self.auction, self.bid_version, self.sheet_options)
             })
+            .map(Some)
             .with_context(|| format!("nothing was submitted: bid sheet {}", path.display()))
     }
 

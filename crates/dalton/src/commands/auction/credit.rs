@@ -6,6 +6,7 @@ use dalton_types::{CreditLimit, MAX_CREDIT_LIMITS_PER_TRANSACTION, Operation, Pu
 
 use crate::input::amount::parse_amount;
 use crate::input::columns::{Column, ColumnKind};
+use crate::input::notes::NoteArguments;
 use crate::input::parse_new_key;
 use crate::input::records::parse_records;
 use crate::input::text::read_table_text;
@@ -32,12 +33,14 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     limits_file: Option<PathBuf>,
     #[command(flatten)]
+    notes: NoteArguments,
+    #[command(flatten)]
     submission: SubmissionArguments,
 }
 
 impl Arguments {
     pub async fn run(self, output: Output) -> Result<Report> {
-        let Self { bidder_list, limit: mut limits, limits_file, submission } = self;
+        let Self { bidder_list, limit: mut limits, limits_file, notes, submission } = self;
         if let Some(path) = limits_file {
             let parse_row = |[bidder, limit]: [&str; 2]| {
                 Ok(CreditLimit {
@@ -46,7 +49,7 @@ impl Arguments {
                 })
             };
             limits = read_table_text(&path)
-                .and_then(|text| parse_records(output, &text, COLUMNS, parse_row))
+                .and_then(|text| parse_records(output, &text, COLUMNS, notes, parse_row))
                 .with_context(|| format!("limits file {}", path.display()))?;
             ensure!(!limits.is_empty(), "limits file {} has no rows", path.display());
         }

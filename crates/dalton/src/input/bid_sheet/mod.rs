@@ -12,6 +12,7 @@ use super::amount::{parse_amount, parse_whole_number};
 use super::columns::ColumnKind::{Amount, Identifier, Rate};
 use super::columns::{Column, Substitutes};
 use super::descriptions::check_equal_values;
+use super::notes::NoteArguments;
 use super::rate::parse_rate;
 use super::records::{Records, ensure_no_errors};
 use super::table::{normalize_name, split_words};
@@ -46,19 +47,6 @@ pub struct BidSheet {
     pub warning: Option<String>,
 }
 
-impl BidSheet {
-    pub fn check_total(&self, expected_cents: u64) -> Result<()> {
-        let total_cents = totals::sum_amounts(&self.rows).unsigned_abs();
-        ensure!(
-            total_cents == u128::from(expected_cents),
-            "its total is {}, but --expect-total is {}",
-            format_amount(total_cents),
-            format_amount(expected_cents)
-        );
-        Ok(())
-    }
-}
-
 #[derive(Debug, PartialEq, Eq)]
 pub struct SheetBid {
     pub line: u64,
@@ -73,14 +61,27 @@ pub enum Action {
     Amend,
 }
 
-/// Without a `version` column, each bid has `default_version`. `has_no_total` accepts an unlabelled
-/// row that resembles a total.
+/// What the user states about a sheet.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct SheetOptions {
+    /// State that a row whose amount is the sum of the other rows is a bid
+    #[arg(long, conflicts_with = "amount")]
+    pub no_total_row: bool,
+    /// Send nothing unless the sheet's amounts add up to this; it implies --ignore-notes
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, conflicts_with = "amount")]
+    pub expect_total: Option<u64>,
+    #[command(flatten)]
+    pub notes: NoteArguments,
+}
+
+/// Without a `version` column, each bid has `default_version`.
 pub fn parse_bid_sheet(
     text: &str,
     auction_id: AuctionId,
     default_version: u32,
-    has_no_total: bool,
+    options: SheetOptions,
 ) -> Result<BidSheet> {
+    let has_no_total = options.no_total_row;
     let records = Records::read(text, COLUMNS)?;
     let (table, unread_indexes) = (&records.table, &records.unread_indexes);
     let (row_count, limit) = (table.rows.len(), MAX_BIDS_PER_BIDDER_TERM as usize);
@@ -123,7 +124,22 @@ pub fn parse_bid_sheet(
     }
     check_distinct_ids(&rows)?;
     totals::check_sums(&table.rows, &rows, has_no_total)?;
+    match options.expect_total {
+        Some(expected_cents) => check_total(&rows, expected_cents)?,
+        None => records.check_notes(options.notes)?,
+    }
     Ok(BidSheet { rows, has_bid_ids, warning: records.format_warning() })
+}
+
+fn check_total(rows: &[SheetBid], expected_cents: u64) -> Result<()> {
+    let total_cents = totals::sum_amounts(rows).unsigned_abs();
+    ensure!(
+        total_cents == u128::from(expected_cents),
+        "its total is {}, but --expect-total is {}",
+        format_amount(total_cents),
+        format_amount(expected_cents)
+    );
+    Ok(())
 }
 
 fn check_distinct_ids(rows: &[SheetBid]) -> Result<()> {

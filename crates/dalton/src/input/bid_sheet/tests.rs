@@ -1,18 +1,24 @@
 use super::*;
 
 const AUCTION_ID: AuctionId = AuctionId([0xab; 32]);
+const WITH_NOTES: SheetOptions = SheetOptions {
+    no_total_row: false,
+    expect_total: None,
+    notes: NoteArguments { ignore_notes: true },
+};
+const WITHOUT_TOTAL: SheetOptions = SheetOptions { no_total_row: true, ..WITH_NOTES };
 
 /// Returns each bid's amount in whole units and its rate in parts per million.
 #[track_caller]
 fn parse_contents(text: &str) -> Vec<(u64, i32)> {
-    let rows = parse_bid_sheet(text, AUCTION_ID, 1, false).expect(text).rows;
+    let rows = parse_bid_sheet(text, AUCTION_ID, 1, WITH_NOTES).expect(text).rows;
     let contents = rows.iter().map(|row| row.bid.content);
     contents.map(|content| (content.amount_cents / 100, content.rate_ppm.unwrap())).collect()
 }
 
 #[track_caller]
 fn assert_refusal(text: &str, expected_start: &str) -> String {
-    let message = parse_bid_sheet(text, AUCTION_ID, 1, false).expect_err(text).to_string();
+    let message = parse_bid_sheet(text, AUCTION_ID, 1, WITH_NOTES).expect_err(text).to_string();
     assert!(message.starts_with(expected_start), "{text:?}: {message}");
     message
 }
@@ -38,7 +44,7 @@ fn spreadsheet_spellings_give_the_same_bids() {
             "Auction ID,amount,rate,action\n{AUCTION_ID},25000000,4.215%,New\n{AUCTION_ID},1000,NC\n"
         ),
     ] {
-        let rows = parse_bid_sheet(text, AUCTION_ID, 3, false).expect(text).rows;
+        let rows = parse_bid_sheet(text, AUCTION_ID, 3, <_>::default()).expect(text).rows;
         assert_eq!(rows.iter().map(|row| row.bid).collect::<Vec<_>>(), expected, "{text:?}");
     }
 }
@@ -46,7 +52,7 @@ fn spreadsheet_spellings_give_the_same_bids() {
 #[test]
 fn the_error_names_every_bad_row() {
     let text = "bid_id,amount,rate\n1,100,4%\n2,100,0.04\n\n3,100,\n4,100,4%\n,100,4%\n5,x,4%\n";
-    let message = parse_bid_sheet(text, AUCTION_ID, 1, false).unwrap_err().to_string();
+    let message = parse_bid_sheet(text, AUCTION_ID, 1, <_>::default()).unwrap_err().to_string();
     let expected_starts = [
         "line 3: rate \"0.04\" has no unit",
         "line 5: the rate is empty",
@@ -97,7 +103,7 @@ fn a_total_of_some_rows_is_refused() {
     ] {
         let text = format!("{bids}{total}\n");
         assert_refusal(&text, "line 6: ");
-        assert_eq!(parse_bid_sheet(&text, AUCTION_ID, 1, true).unwrap().rows.len(), 5);
+        assert_eq!(parse_bid_sheet(&text, AUCTION_ID, 1, WITHOUT_TOTAL).unwrap().rows.len(), 5);
     }
 }
 
@@ -117,20 +123,68 @@ fn a_comment_that_is_only_a_status_excludes_its_row() {
     for (comment, is_refused) in [("On hold", true), ("pending", true), ("hold to maturity", false)]
     {
         let text = format!("amount,rate,comment\n100,4%\n300,5%,{comment}\n");
-        assert_eq!(parse_bid_sheet(&text, AUCTION_ID, 1, false).is_err(), is_refused, "{comment}");
+        assert_eq!(
+            parse_bid_sheet(&text, AUCTION_ID, 1, <_>::default()).is_err(),
+            is_refused,
+            "{comment}"
+        );
     }
 }
 
 #[test]
-#[should_panic(expected = "the comment excludes the row")]
-fn known_issue_free_text_that_excludes_a_row_is_not_understood() {
-    let text = "amount,rate,comment\n100,4%\n300,5%,the client has changed her mind\n";
-    assert!(parse_bid_sheet(text, AUCTION_ID, 1, false).is_err(), "the comment excludes the row");
+fn free_text_in_unknown_words_needs_confirmation() {
+    for (title, heading, cell, expected_start) in [
+        (
+            "",
+            "comment",
+            "the client has changed her mind",
+            "line 4: column \"comment\" has \"the client",
+        ),
+        ("", "Notes", "Ritirato", "line 4: column \"Notes\" has \"Ritirato\""),
+        ("", "Remarks", "no bid", "line 4: column"),
+        ("", "Remarks", "do not go", "line 4: column"),
+        ("", "Remarks", "for tomorrow", "line 4: column"),
+        ("", "Remarks", "取消", "line 4: column"),
+        ("", "Remarks", "🚫", "line 4: column"),
+        ("", "Client", "Acme (pulled)", "line 4: column \"Client\""),
+        ("", "Client", "Acme - Pulled", "line 4: column \"Client\""),
+        ("", "単位：百万円", "", "line 2: the header has \"単位：百万円\""),
+        ("Importi in migliaia", "", "", "line 1: the title has \"Importi in migliaia\""),
+        ("Importi In Migliaia", "", "", "line 1: the title"),
+        ("Acme Bank (tkr)", "", "", "line 1: the title"),
+        ("Rejected Bids", "", "", "line 1: the title"),
+        ("Amount × 10³", "", "", "line 1: the title"),
+        ("Bids, 1e6", "", "", "line 1: the title"),
+    ] {
+        let text = format!("{title}\namount;rate;{heading}\n100;4%\n300;5%;{cell}\n");
+        let parse_sheet = |options| parse_bid_sheet(&text, AUCTION_ID, 1, options);
+        let message = parse_sheet(SheetOptions::default()).expect_err(&text).to_string();
+        assert!(message.starts_with(expected_start), "{message}");
+        for options in [WITH_NOTES, SheetOptions { expect_total: Some(40_000), ..<_>::default() }] {
+            assert_eq!(parse_sheet(options).expect(&text).rows.len(), 2);
+        }
+    }
+}
+
+#[test]
+fn names_numbers_and_neutral_words_need_no_confirmation() {
+    for (title, heading, cell) in [
+        ("Thousand Oaks Pension", "Comment", "do not go above 4.25"),
+        ("Acme Bank bids, 8 Jan 2030", "Remarks", "confirmed by phone"),
+        ("Bids by M. Smith", "Client", "Bank of Oslo"),
+        ("Auction 42;2030-01-08T11:30:00Z", "Trader", "j.smith@example.com"),
+        ("13-week bills (USD)", "Order ID", "TRD-0017"),
+        ("# Exported: 2030-01-08", "Last updated", "9:41 AM"),
+    ] {
+        let text = format!("{title}\namount;rate;{heading}\n100;4%\n300;5%;{cell}\n");
+        parse_bid_sheet(&text, AUCTION_ID, 1, <_>::default()).expect(&text);
+    }
 }
 
 #[test]
 fn unread_text_is_quoted_beside_the_count_and_the_total() {
-    let get_warning = |text: &str| parse_bid_sheet(text, AUCTION_ID, 1, false).unwrap().warning;
+    let get_warning =
+        |text: &str| parse_bid_sheet(text, AUCTION_ID, 1, WITH_NOTES).unwrap().warning;
     assert_eq!(get_warning("amount,,rate\n100,,4%\n300,,5%\n"), None);
     for (text, expected_quote) in [
         ("Importi in migliaia\namount,rate\n100,4%\n300,5%", r#"the title "Importi in migliaia""#),
@@ -321,7 +375,7 @@ fn sum_at_any_rate_needs_has_no_total() {
         let message =
             assert_refusal(text, "line 4: the row appears to be the total of lines 2 to 3");
         assert!(message.ends_with("--no-total-row"), "{message}");
-        assert_eq!(parse_bid_sheet(text, AUCTION_ID, 1, true).unwrap().rows.len(), 3);
+        assert_eq!(parse_bid_sheet(text, AUCTION_ID, 1, WITHOUT_TOTAL).unwrap().rows.len(), 3);
     }
 }
 

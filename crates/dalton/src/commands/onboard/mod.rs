@@ -1,26 +1,31 @@
 //! `account onboard`. Each of its operations is idempotent, so the command keeps no state: running it
 //! again completes an interrupted run.
 
+mod earlier_issues;
+
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::{Client, Outcome, SubmitOptions, SubmitResult, load_signer};
 use dalton_types::{
-    AccountSigner, DEFAULT_EXPIRY_MS, Nonce, Operation, PublicKey, Roles, RulesVersion, Signer,
-    Transaction, TransactionBody, TransactionId, TransactionResult, normalize_payment_reference,
+    AccountSigner, DEFAULT_EXPIRY_MS, Nonce, Operation, PublicKey, Roles, Signer, Transaction,
+    TransactionBody, TransactionId, TransactionResult, normalize_payment_reference,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
+use self::earlier_issues::{EarlierIssues, Repetition};
 use crate::connection::ConnectionArguments;
 use crate::format::format_amount;
 use crate::input::amount::parse_amount;
 use crate::input::columns::{Column, ColumnKind, Substitutes};
+use crate::input::notes::NoteArguments;
 use crate::input::records::{Records, ensure_no_errors};
-use crate::input::reference::{is_digits, parse_table_reference};
+use crate::input::reference::parse_reference;
 use crate::input::text::read_table_text;
 use crate::input::{parse_public_key, parse_roles};
 use crate::output::{ExitStatus, Output, Report};
@@ -51,6 +56,11 @@ pub struct Arguments {
     /// The operator's account, if its id is not the first key
     #[arg(long, value_name = "ID", env = "DALTON_ACCOUNT", value_parser = parse_public_key)]
     account: Option<PublicKey>,
+    /// Issue a row even if its account has received the same amount with another reference
+    #[arg(long)]
+    allow_repeated_amounts: bool,
+    #[command(flatten)]
+    notes: NoteArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -82,7 +92,7 @@ impl Member {
                 !reference.is_empty(),
                 "an amount needs a reference, so that it is issued once"
             );
-            let reference = parse_table_reference(reference)?;
+            let reference = parse_reference(reference)?;
             Ok(Operation::IssueMoney { recipient: account, amount_cents, reference })
         });
         Ok(Self { account, roles, naming, issue: issue.transpose()? })
@@ -90,7 +100,7 @@ impl Member {
 }
 
 /// Returns each member with its line.
-fn parse_members(text: &str, output: Output) -> Result<Vec<(u64, Member)>> {
+fn parse_members(text: &str, notes: NoteArguments, output: Output) -> Result<Vec<(u64, Member)>> {
     let records = Records::read(text, COLUMNS)?;
     let lines = records.table.rows.iter().map(|row| row.line);
     let members = Vec::from_iter(lines.zip(records.parse_rows(Member::parse)?));
@@ -102,23 +112,11 @@ fn parse_members(text: &str, output: Output) -> Result<Vec<(u64, Member)>> {
         }
         _ => None,
     })?;
+    records.check_notes(notes)?;
     if let Some(warning) = records.format_warning() {
         output.print_notice(&warning);
     }
     Ok(members)
-}
-
-/// Before rules version 5 the ledger compares a number with its leading zeros, which a spreadsheet
-/// drops. A number without any may have lost them since an earlier run.
-fn check_version_4_references(members: &[(u64, Member)]) -> Result<()> {
-    ensure_no_errors(members.iter().filter_map(|(line, member)| match &member.issue {
-        Some(Operation::IssueMoney { reference, .. }) if is_digits(reference) => Some(format!(
-            "line {line}: reference {reference:?} is a number, and until the chain switches to rules \
-             version 5, a spreadsheet that drops leading zeros could issue the amount twice; wait \
-             for the switch, or issue the row with `dalton money issue`"
-        )),
-        _ => None,
-    }))
 }
 
 fn check_distinct<T: Eq + Hash>(
@@ -142,7 +140,8 @@ struct Summary {
     used_reference_count: usize,
     /// The failures whose cause can affect every later row too.
     general_failure_count: usize,
-    failures: Vec<(u64, TransactionId, String)>,
+    /// A row that was not sent has no id.
+    failures: Vec<(u64, Option<TransactionId>, String)>,
     status: Option<ExitStatus>,
     stop_cause: Option<String>,
 }
@@ -165,7 +164,7 @@ impl Summary {
         };
         self.general_failure_count += usize::from(!concerns_only_row);
         self.status = self.status.max(Some(status));
-        self.failures.push((line, transaction.get_id(), cause));
+        self.failures.push((line, Some(transaction.get_id()), cause));
     }
 
     fn add_if_expected(&mut self, operation: &Operation, result: TransactionResult) -> bool {
@@ -193,7 +192,8 @@ impl Summary {
         let mut report = Report::new("", json!({}));
         let mut failures = Vec::new();
         for (line, id, cause) in self.failures.iter().take(MAX_REPORTED_FAILURE_COUNT) {
-            report.text += &format!("line {line}: {cause}, transaction {id}\n");
+            let suffix = id.map(|id| format!(", transaction {id}")).unwrap_or_default();
+            report.text += &format!("line {line}: {cause}{suffix}\n");
             failures.push(json!({ "line": line, "transaction_id": id, "message": cause }));
         }
         report.json["failures"] = json!(failures);
@@ -227,6 +227,7 @@ struct Onboarding {
     client: Client,
     keys: Vec<AccountSigner>,
     timeout: Duration,
+    allows_repeated_amounts: bool,
     progress: ProgressBar,
     summary: Summary,
 }
@@ -234,25 +235,21 @@ struct Onboarding {
 impl Arguments {
     pub async fn run(self, output: Output) -> Result<Report> {
         let members = read_table_text(&self.file)
-            .and_then(|text| parse_members(&text, output))
+            .and_then(|text| parse_members(&text, self.notes, output))
             .with_context(|| format!("table file {}", self.file.display()))?;
         let keys = self.key.iter().map(|key| load_signer(key, self.account));
         let mut onboarding = Onboarding {
             keys: keys.collect::<Result<_, _>>()?,
             client: self.connection.create_client()?,
             timeout: self.connection.timeout,
+            allows_repeated_amounts: self.allow_repeated_amounts,
             progress: ProgressBar::new(0)
                 .with_style(ProgressStyle::with_template(PROGRESS_TEMPLATE)?),
             summary: Summary::default(),
         };
         let time_ms = onboarding.client.get_cluster_time().await;
         time_ms.context("nothing was submitted, because the cluster is unavailable")?;
-        if let Err(error) = check_version_4_references(&members) {
-            let block = onboarding.client.get_block(None, false).await;
-            let block =
-                block.context("nothing was submitted, because the cluster is unavailable")?;
-            ensure!(block.time_votes.rules_version >= RulesVersion::V5, error);
-        }
+        onboarding.client.set_default_reader(Arc::new(onboarding.keys[0].clone()));
         let mut interrupts = Interrupts::register()?;
         let result = interrupts.run_until_signal(onboarding.submit_members(members)).await;
         let Onboarding { mut summary, progress, .. } = onboarding;
@@ -283,7 +280,47 @@ impl Onboarding {
         self.submit_operations(&registrations).await?;
         let is_registered = |account| self.summary.is_new.contains_key(&account);
         others.retain(|(_, operation)| operation.get_target_account().is_some_and(is_registered));
+        if !self.allows_repeated_amounts {
+            self.remove_repeated_issues(&mut others).await.context(
+                "no amount was issued, because the issuer's earlier issues cannot be read",
+            )?;
+        }
         self.submit_operations(&others).await
+    }
+
+    /// An account that this run has registered can have no earlier issue.
+    async fn remove_repeated_issues(
+        &mut self,
+        operations: &mut Vec<(u64, Operation)>,
+    ) -> Result<()> {
+        let Summary { is_new, used_reference_count, failures, status, .. } = &mut self.summary;
+        let find_payment = |(_, operation): &(u64, Operation)| match *operation {
+            Operation::IssueMoney { recipient, amount_cents, .. } if !is_new[&recipient] => {
+                Some((recipient, amount_cents))
+            }
+            _ => None,
+        };
+        let mut payments = operations.iter().filter_map(find_payment).peekable();
+        if payments.peek().is_none() {
+            return Ok(());
+        }
+        let issues = EarlierIssues::fetch(&self.client, self.keys[0].account, payments).await?;
+        operations.retain(|(line, operation)| {
+            let Operation::IssueMoney { recipient, amount_cents, reference } = operation else {
+                return true;
+            };
+            match issues.find_repetition((*recipient, *amount_cents), reference) {
+                None => return true,
+                Some(Repetition::SameReference) => *used_reference_count += 1,
+                Some(Repetition::Possible(cause)) => {
+                    *status = (*status).max(Some(ExitStatus::NotCommitted));
+                    failures.push((*line, None, cause));
+                }
+            }
+            self.progress.inc(1);
+            false
+        });
+        Ok(())
     }
 
     async fn submit_operations(&mut self, mut operations: &[(u64, Operation)]) -> Result<()> {
@@ -334,15 +371,6 @@ impl Onboarding {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn rules_version_4_permits_no_number_as_a_reference() {
-        let address = dalton_types::PrivateKey::generate().get_public_key().to_address();
-        for (reference, is_permitted) in [("00123", false), ("123", false), ("FW-00123", true)] {
-            let member = Member::parse([&address, "", "", "1.00", reference]).unwrap();
-            assert_eq!(check_version_4_references(&[(2, member)]).is_ok(), is_permitted);
-        }
-    }
 
     #[test]
     fn a_used_reference_has_not_paid_an_account_that_this_run_registered() {
