@@ -78,7 +78,7 @@ pub enum Resource {
     /// A query in the queue of the protocol thread.
     Inspection,
     BlockLoad,
-    /// A block that the HTTP gateway has requested and not yet encoded.
+    /// A block that the HTTP adapter has requested and not yet encoded.
     HttpBlock,
     /// An entry in the queue of one of a validator's disk threads.
     CertificateDisk,

@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use crate::error::{ApiError, ErrorCode};
 use crate::routes::create_stream_response;
-use crate::{Gateway, GatewayRequest, Pipe};
+use crate::{Adapter, AdapterRequest, Pipe};
 
 /// A response ends after this long without output, as when a transaction has expired.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -36,22 +36,22 @@ struct QueryParameters {
 }
 
 pub fn create_frame_router() -> Router {
-    let relay_queries = |Extension(gateway): Extension<Arc<Gateway>>, RawQuery(query)| async move {
+    let relay_queries = |Extension(adapter): Extension<Arc<Adapter>>, RawQuery(query)| async move {
         let QueryParameters { requests } = serde_urlencoded::from_str(&query.unwrap_or_default())
             .map_err(|error| {
             ErrorCode::InvalidRequest.with_message(format!("invalid parameter: {error}"))
         })?;
-        gateway.relay_frames(&requests.0, false).await
+        adapter.relay_frames(&requests.0, false).await
     };
-    let relay_submissions = |Extension(gateway): Extension<Arc<Gateway>>, body| async move {
-        gateway.relay_frames(&gateway.read_body(body, MAX_HTTP_BODY_BYTES).await?.bytes, true).await
+    let relay_submissions = |Extension(adapter): Extension<Arc<Adapter>>, body| async move {
+        adapter.relay_frames(&adapter.read_body(body, MAX_HTTP_BODY_BYTES).await?.bytes, true).await
     };
     Router::new()
         .route(HTTP_QUERY_PATH, get(relay_queries))
         .route(HTTP_SUBMISSION_PATH, post(relay_submissions))
 }
 
-impl Gateway {
+impl Adapter {
     async fn relay_frames(&self, frames: &[u8], is_submission: bool) -> Result<Response, ApiError> {
         let request_guard = self.origin.start_request();
         let summary = summarize_requests(frames, is_submission).await;
@@ -71,7 +71,7 @@ impl Gateway {
             || self.config.origins.bid_waits.start_wait(self.origin.get_arrival_time());
         host_stream.bid_wait = has_bid.then(start_wait);
         let request = (
-            GatewayRequest::Connection { stream: host_stream, login: self.login },
+            AdapterRequest::Connection { stream: host_stream, login: self.login },
             self.origin.clone(),
         );
         self.requests.send(request).await.map_err(|_| ProtocolError::Closed)?;

@@ -1,6 +1,6 @@
 //! The HTTP and JSON API and the web page, as `docs/http.md` describes them.
 //!
-//! The gateway holds no query logic. It passes each query to its host as a value. Submissions and
+//! The adapter holds no query logic. It passes each query to its host as a value. Submissions and
 //! block streams use an in-memory connection, so that the limits of any client's connection apply.
 //!
 //! The listener's thread serves sockets and small submissions, such as bids. Queries, streams and
@@ -34,7 +34,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::memory::MemoryBudget;
 pub use crate::pipe::Pipe;
 
-pub struct GatewayConfig {
+pub struct AdapterConfig {
     pub genesis: Genesis,
     /// The host must add a configuration's proof before it serves a block of that configuration.
     pub configurations: SharedConfigurations,
@@ -53,7 +53,7 @@ pub struct GatewayConfig {
 /// A reply that counts against the memory budget.
 pub type CountedReply = (Reply, MemoryReservation);
 
-pub enum GatewayRequest {
+pub enum AdapterRequest {
     /// The host must stop working on it when `reply_sender` is closed.
     Query {
         query: Query,
@@ -64,25 +64,25 @@ pub enum GatewayRequest {
     Connection { stream: Pipe, login: Option<Login> },
 }
 
-pub type GatewayRequests = mpsc::Receiver<(GatewayRequest, Origin)>;
+pub type AdapterRequests = mpsc::Receiver<(AdapterRequest, Origin)>;
 
-pub struct GatewayServer {
-    config: Arc<GatewayConfig>,
-    requests: mpsc::Sender<(GatewayRequest, Origin)>,
+pub struct AdapterServer {
+    config: Arc<AdapterConfig>,
+    requests: mpsc::Sender<(AdapterRequest, Origin)>,
 }
 
-impl GatewayServer {
-    pub fn new(config: GatewayConfig) -> (Self, GatewayRequests) {
+impl AdapterServer {
+    pub fn new(config: AdapterConfig) -> (Self, AdapterRequests) {
         let (requests, receiver) = mpsc::channel(config.max_connections.max(1));
         (Self { config: Arc::new(config), requests }, receiver)
     }
 }
 
-/// The gateway as one HTTP connection uses it. A request with a token gets a copy with its `login`.
+/// The adapter as one HTTP connection uses it. A request with a token gets a copy with its `login`.
 #[derive(Clone)]
-struct Gateway {
-    config: Arc<GatewayConfig>,
-    requests: mpsc::Sender<(GatewayRequest, Origin)>,
+struct Adapter {
+    config: Arc<AdapterConfig>,
+    requests: mpsc::Sender<(AdapterRequest, Origin)>,
     origin: Origin,
     login: Option<Login>,
     /// Set in the copy for a request whose body may have a bid.

@@ -25,7 +25,7 @@ use tokio_io_timeout::TimeoutWriter;
 use crate::authentication::authenticate_request;
 use crate::error::ErrorCode;
 use crate::memory::{MAX_LOADED_BLOCK_COUNT, MemoryBudget};
-use crate::{Gateway, GatewayServer, endpoints};
+use crate::{Adapter, AdapterServer, endpoints};
 
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the request line and headers, from the end of the previous response. So it also ends an
@@ -42,7 +42,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
-impl GatewayServer {
+impl AdapterServer {
     /// Serves `listener` on the current runtime, and expensive requests on `worker`. It returns only
     /// if the listener is unusable.
     pub async fn serve_http(
@@ -63,7 +63,7 @@ impl GatewayServer {
         let block_slots = Arc::new(tokio::sync::Semaphore::new(MAX_LOADED_BLOCK_COUNT));
         loop {
             let (stream, permit) = listener.accept_connection().await;
-            let gateway = Arc::new(Gateway {
+            let adapter = Arc::new(Adapter {
                 config: self.config.clone(),
                 requests: self.requests.clone(),
                 origin: permit.origin.clone(),
@@ -74,7 +74,7 @@ impl GatewayServer {
             });
             let router = if permit.is_refused { &refusing_router } else { &router }.clone();
             tokio::spawn(permit.run_connection(Thread::Http, async move {
-                if let Err(error) = gateway.serve_connection(stream, router).await {
+                if let Err(error) = adapter.serve_connection(stream, router).await {
                     tracing::debug!(%error, "an HTTP connection failed");
                 }
             }));
@@ -82,7 +82,7 @@ impl GatewayServer {
     }
 }
 
-impl Gateway {
+impl Adapter {
     async fn serve_connection(
         self: Arc<Self>,
         stream: ClientSocket,
@@ -124,13 +124,13 @@ async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     input: UnparsedInput,
     router: Router,
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
 ) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         let is_post = request.method() == Method::POST;
-        let gateway = if is_post { gateway.start_bid_wait() } else { gateway.clone() };
-        request.extensions_mut().insert(gateway);
+        let adapter = if is_post { adapter.start_bid_wait() } else { adapter.clone() };
+        request.extensions_mut().insert(adapter);
         input.reset_count();
         let input = input.clone();
         router.call(request.map(|body| {
@@ -154,17 +154,17 @@ async fn serve_requests(
 }
 
 async fn serve_request(
-    Extension(gateway): Extension<Arc<Gateway>>,
+    Extension(adapter): Extension<Arc<Adapter>>,
     request: Request,
     next: Next,
 ) -> Response {
-    let origin = &gateway.origin;
+    let origin = &adapter.origin;
     origin.record_activity();
     origin.yield_thread(Resource::HttpThread).await;
     let mut response = next.run(request).await;
-    gateway.end_bid_wait();
+    adapter.end_bid_wait();
     if response.status() == StatusCode::BAD_REQUEST {
-        gateway.penalize_request(0);
+        adapter.penalize_request(0);
     }
     // The connection's next request is not read before this response.
     origin.wait_until_resumed().await;

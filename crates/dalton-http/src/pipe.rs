@@ -1,4 +1,4 @@
-//! The in-memory connection between the gateway and its host.
+//! The in-memory connection between the adapter and its host.
 
 use std::io;
 use std::pin::Pin;

@@ -22,7 +22,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::Gateway;
+use crate::Adapter;
 use crate::bid_detection::contains_bid;
 use crate::error::{ApiError, ErrorCode};
 use crate::json::encode_json;
@@ -58,7 +58,7 @@ impl Routes {
     pub fn add_get<Input, Output, F>(
         mut self,
         operation: Operation,
-        handle: fn(Arc<Gateway>, Input) -> F,
+        handle: fn(Arc<Adapter>, Input) -> F,
     ) -> Self
     where
         Input: DeserializeOwned + JsonSchema + Send + 'static,
@@ -66,9 +66,9 @@ impl Routes {
         F: Future<Output = Result<Output, ApiError>> + Send + 'static,
     {
         self.description.add_get::<Input, Output>(operation, "application/json");
-        let handler = move |Extension(gateway): Extension<Arc<Gateway>>, path, query| async move {
-            let answer = handle(gateway.clone(), parse_parameters(path, query)?);
-            timeout(QUERY_TIMEOUT, gateway.answer_on_worker(answer)).await.map_err(|_| {
+        let handler = move |Extension(adapter): Extension<Arc<Adapter>>, path, query| async move {
+            let answer = handle(adapter.clone(), parse_parameters(path, query)?);
+            timeout(QUERY_TIMEOUT, adapter.answer_on_worker(answer)).await.map_err(|_| {
                 ErrorCode::Overloaded.with_message(format!("no answer within {QUERY_TIMEOUT:?}"))
             })?
         };
@@ -80,7 +80,7 @@ impl Routes {
     pub fn add_post<Input, Output, F>(
         mut self,
         operation: Operation,
-        handle: fn(Arc<Gateway>, Input) -> F,
+        handle: fn(Arc<Adapter>, Input) -> F,
     ) -> Self
     where
         Input: DeserializeOwned + JsonSchema + Send + 'static,
@@ -88,33 +88,33 @@ impl Routes {
         F: Future<Output = Result<Output, ApiError>> + Send + 'static,
     {
         self.description.add_post::<Input, Output>(operation);
-        let handler = move |Extension(gateway): Extension<Arc<Gateway>>, RawQuery(query), body| async move {
+        let handler = move |Extension(adapter): Extension<Arc<Adapter>>, RawQuery(query), body| async move {
             let RequestBody { bytes, _reservation, has_bid } =
-                gateway.read_body(body, MAX_BODY_BYTES).await?;
-            let _request = gateway.origin.start_request();
+                adapter.read_body(body, MAX_BODY_BYTES).await?;
+            let _request = adapter.origin.start_request();
             if !has_bid {
-                gateway.end_bid_wait();
+                adapter.end_bid_wait();
             }
             if query.is_some() {
                 let message = "a POST has no query parameters; its options are fields of the body";
                 return Err(ErrorCode::InvalidRequest.with_message(message));
             }
-            let admission = gateway.admit_submission(bytes.len(), has_bid).await;
-            let _permit = gateway.report_refused_bid(admission, has_bid)?;
+            let admission = adapter.admit_submission(bytes.len(), has_bid).await;
+            let _permit = adapter.report_refused_bid(admission, has_bid)?;
             if bytes.len() <= MAX_SMALL_BODY_BYTES {
-                gateway.origin.yield_thread(Resource::SmallBodyParser).await;
-                let output = handle(gateway.clone(), gateway.parse_or_penalize(bytes)?).await?;
-                gateway.origin.yield_thread(Resource::SmallResponseEncoder).await;
-                return gateway.encode_response(&output);
+                adapter.origin.yield_thread(Resource::SmallBodyParser).await;
+                let output = handle(adapter.clone(), adapter.parse_or_penalize(bytes)?).await?;
+                adapter.origin.yield_thread(Resource::SmallResponseEncoder).await;
+                return adapter.encode_response(&output);
             }
-            gateway
+            adapter
                 .clone()
                 .answer_on_worker(async move {
-                    let turn = gateway.origin.acquire_turn(Resource::LargeBodyParser).await;
-                    gateway.origin.wait_for_address_debt().await;
-                    let input = gateway.parse_or_penalize(bytes)?;
+                    let turn = adapter.origin.acquire_turn(Resource::LargeBodyParser).await;
+                    adapter.origin.wait_for_address_debt().await;
+                    let input = adapter.parse_or_penalize(bytes)?;
                     drop(turn);
-                    handle(gateway.clone(), input).await
+                    handle(adapter.clone(), input).await
                 })
                 .await
         };
@@ -126,7 +126,7 @@ impl Routes {
     pub fn add_stream<Input, Item, F>(
         mut self,
         operation: Operation,
-        handle: fn(Arc<Gateway>, Input, HeaderMap) -> F,
+        handle: fn(Arc<Adapter>, Input, HeaderMap) -> F,
     ) -> Self
     where
         Input: DeserializeOwned + JsonSchema + Send + 'static,
@@ -135,8 +135,8 @@ impl Routes {
     {
         const MEDIA_TYPE: &str = "text/event-stream";
         self.description.add_get::<Input, Item>(operation, MEDIA_TYPE);
-        let handler = move |Extension(gateway), path, query, headers| async move {
-            let body = handle(gateway, parse_parameters(path, query)?, headers).await?;
+        let handler = move |Extension(adapter), path, query, headers| async move {
+            let body = handle(adapter, parse_parameters(path, query)?, headers).await?;
             Ok::<_, ApiError>(create_stream_response(MEDIA_TYPE, body))
         };
         self.router = self.router.route(operation.path, get(handler));
@@ -162,7 +162,7 @@ impl Routes {
     }
 }
 
-impl Gateway {
+impl Adapter {
     /// Dropping the result cancels `work`.
     pub(crate) async fn run_on_worker<T: Send + 'static>(
         &self,
@@ -180,11 +180,11 @@ impl Gateway {
         self: Arc<Self>,
         answer: impl Future<Output = Result<Output, ApiError>> + Send + 'static,
     ) -> Result<Response, ApiError> {
-        let gateway = self.clone();
+        let adapter = self.clone();
         self.run_on_worker(async move {
             let output = answer.await?;
-            gateway.origin.yield_thread(Resource::HttpWorker).await;
-            gateway.encode_response(&output)
+            adapter.origin.yield_thread(Resource::HttpWorker).await;
+            adapter.encode_response(&output)
         })
         .await
     }

@@ -11,7 +11,7 @@ use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::oneshot;
 
 use crate::error::{ApiError, ErrorCode};
-use crate::{Gateway, GatewayRequest, Pipe};
+use crate::{Adapter, AdapterRequest, Pipe};
 
 const PIPE_BYTES: usize = 64 << 10;
 
@@ -32,7 +32,7 @@ pub struct SessionReader {
 
 pub struct SessionWriter(WriteHalf<Pipe>);
 
-impl Gateway {
+impl Adapter {
     pub(crate) async fn open_session(&self) -> Result<Session, ApiError> {
         let (stream, host_stream) = Pipe::create_pair(&self.origin, PIPE_BYTES);
         let (reader, writer) = tokio::io::split(stream);
@@ -40,7 +40,7 @@ impl Gateway {
         let (hello, mut writer) =
             (Hello::new(chain_id, self.config.validator), SessionWriter(writer));
         writer.write_frames(&encode_frame(&hello)).await?;
-        self.send_request(GatewayRequest::Connection { stream: host_stream, login: self.login })
+        self.send_request(AdapterRequest::Connection { stream: host_stream, login: self.login })
             .await?;
         let reader = SessionReader {
             frames: FrameReader::new(reader, MAX_RESPONSE_BYTES),
@@ -63,7 +63,7 @@ impl Gateway {
             self.memory.reserve_block().await?;
         }
         let (reply_sender, reply_receiver) = oneshot::channel();
-        self.send_request(GatewayRequest::Query { query, login: self.login, reply_sender }).await?;
+        self.send_request(AdapterRequest::Query { query, login: self.login, reply_sender }).await?;
         let result = reply_receiver.await.map_err(|_| ProtocolError::Closed)?;
         let (reply, reservation) =
             result.map_err(|error| describe_query_error(self.config.validator, error))?;
@@ -71,7 +71,7 @@ impl Gateway {
         Ok(reply)
     }
 
-    pub(crate) async fn send_request(&self, request: GatewayRequest) -> Result<(), ProtocolError> {
+    pub(crate) async fn send_request(&self, request: AdapterRequest) -> Result<(), ProtocolError> {
         self.requests.send((request, self.origin.clone())).await.map_err(|_| ProtocolError::Closed)
     }
 
@@ -171,7 +171,7 @@ mod tests {
             let (origins, slots) =
                 (Origins::default(), Arc::new(Semaphore::new(MAX_LOADED_BLOCK_COUNT)));
             let TestChain { genesis, context, .. } = TestChain::new(&[1], 0);
-            let config = Arc::new(crate::GatewayConfig {
+            let config = Arc::new(crate::AdapterConfig {
                 genesis,
                 configurations: SharedConfigurations::new(context),
                 validator: ValidatorIndex(0),
@@ -186,7 +186,7 @@ mod tests {
                     [127, 0, 0, index % address_count].into(),
                     std::time::Instant::now(),
                 );
-                let gateway = Gateway {
+                let adapter = Adapter {
                     config: config.clone(),
                     requests: requests.clone(),
                     login: None,
@@ -197,14 +197,14 @@ mod tests {
                 };
                 let query = Query::BlockContent { height: Height(1), first_index: Some(0) };
                 assert!(
-                    tokio::task::unconstrained(gateway.send_query(query)).now_or_never().is_none()
+                    tokio::task::unconstrained(adapter.send_query(query)).now_or_never().is_none()
                 );
-                gateway
+                adapter
             };
-            let gateways: Vec<_> = (0..100).map(request_block).collect();
+            let adapters: Vec<_> = (0..100).map(request_block).collect();
             assert_eq!(host.len(), expected);
             let header =
-                gateways[99].send_query(Query::Block { height: None, include_entries: false });
+                adapters[99].send_query(Query::Block { height: None, include_entries: false });
             assert!(tokio::task::unconstrained(header).now_or_never().is_none());
             assert_eq!(host.len(), expected + 1);
         }

@@ -1,4 +1,4 @@
-//! TLS handshakes with a gateway on the test's own thread, so that their order is deterministic.
+//! TLS handshakes with an adapter on the test's own thread, so that their order is deterministic.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use dalton_client::SharedConfigurations;
 use dalton_client::tls::ClientTls;
-use dalton_http::{GatewayConfig, GatewayServer};
+use dalton_http::{AdapterConfig, AdapterServer};
 use dalton_types::testing::TestChain;
 use dalton_types::{PublicKey, ValidatorIndex};
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -33,7 +33,7 @@ async fn a_handshake_overtakes_those_of_another_address() {
     let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let tls = builder.with_single_cert(certificates.clone(), key).unwrap();
     let TestChain { genesis, context, .. } = TestChain::new(&[1], 0);
-    let (gateway, _requests) = GatewayServer::new(GatewayConfig {
+    let (adapter, _requests) = AdapterServer::new(AdapterConfig {
         node_key: PublicKey::ZERO,
         genesis,
         configurations: SharedConfigurations::new(context),
@@ -45,7 +45,7 @@ async fn a_handshake_overtakes_those_of_another_address() {
     });
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(gateway.serve_http(listener, Handle::current()));
+    tokio::spawn(adapter.serve_http(listener, Handle::current()));
     let complete_handshake = async || {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
@@ -56,7 +56,7 @@ async fn a_handshake_overtakes_those_of_another_address() {
     complete_handshake().await;
     let sockets: Vec<_> =
         (0..CONNECTION_COUNT).map(|_| TcpStream::connect(address).unwrap()).collect();
-    // The gateway accepts connections in order.
+    // The adapter accepts connections in order.
     complete_handshake().await;
 
     let client_hello = create_client_hello();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dalton_client::SharedConfigurations;
 use dalton_client_protocol::{PageBuilder, Query, Reply};
-use dalton_http::{GatewayConfig, GatewayRequest, GatewayServer};
+use dalton_http::{AdapterConfig, AdapterRequest, AdapterServer};
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 use dalton_types::{
     Batch, BlockHeader, CertifiedHeader, CommitProof, ConfigurationChange, ConfigurationProof,
@@ -60,7 +60,7 @@ async fn a_statement_with_many_configuration_proofs_has_shorter_pages_and_every_
     );
     let batch = Batch::new(ValidatorIndex(1), GENESIS_TIME_MS.add_ms(1), &transfers);
     let block = chain.commit_block(&parents[parents.len() - 1], vec![Arc::new(batch)]);
-    let (gateway, mut requests) = GatewayServer::new(GatewayConfig {
+    let (adapter, mut requests) = AdapterServer::new(AdapterConfig {
         node_key: PublicKey::ZERO,
         genesis: chain.genesis.clone(),
         configurations,
@@ -72,9 +72,9 @@ async fn a_statement_with_many_configuration_proofs_has_shorter_pages_and_every_
     });
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(gateway.serve_http(listener, Handle::current()));
+    tokio::spawn(adapter.serve_http(listener, Handle::current()));
     tokio::spawn(async move {
-        while let Some((GatewayRequest::Query { query, reply_sender, .. }, origin)) =
+        while let Some((AdapterRequest::Query { query, reply_sender, .. }, origin)) =
             requests.recv().await
             && let Query::AccountStatement { account, start, end_ms, max_entry_count } = query
         {

@@ -1,4 +1,4 @@
-//! Submissions to a gateway whose host answers nothing.
+//! Submissions to an adapter whose host answers nothing.
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -7,15 +7,15 @@ use std::time::{Duration, Instant};
 use dalton_admission::{InputMonitor, Origins};
 use dalton_client::SharedConfigurations;
 use dalton_client_protocol::{HTTP_SUBMISSION_PATH, Hello, Request, encode_frame};
-use dalton_http::{GatewayConfig, GatewayRequest, GatewayRequests, GatewayServer};
+use dalton_http::{AdapterConfig, AdapterRequest, AdapterRequests, AdapterServer};
 use dalton_types::testing::TestChain;
 use dalton_types::{AuctionId, Operation, Timestamp, ValidatorIndex};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
-fn start_gateway(chain: &TestChain, origins: &Origins) -> (SocketAddr, GatewayRequests) {
-    let (gateway, requests) = GatewayServer::new(GatewayConfig {
+fn start_adapter(chain: &TestChain, origins: &Origins) -> (SocketAddr, AdapterRequests) {
+    let (adapter, requests) = AdapterServer::new(AdapterConfig {
         node_key: dalton_types::PublicKey::ZERO,
         genesis: chain.genesis.clone(),
         configurations: SharedConfigurations::new(chain.context.clone()),
@@ -27,7 +27,7 @@ fn start_gateway(chain: &TestChain, origins: &Origins) -> (SocketAddr, GatewayRe
     });
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(gateway.serve_http(listener, Handle::current()));
+    tokio::spawn(adapter.serve_http(listener, Handle::current()));
     (address, requests)
 }
 
@@ -47,7 +47,7 @@ async fn post_submission(address: SocketAddr, source_host: u8, body: &[u8]) -> T
     stream
 }
 
-/// The gateway sends `100 Continue` when it starts to read a body.
+/// The adapter sends `100 Continue` when it starts to read a body.
 async fn wait_for_body_read(mut stream: TcpStream) -> TcpStream {
     let mut status_line = [0; 12];
     stream.read_exact(&mut status_line).await.unwrap();
@@ -57,7 +57,7 @@ async fn wait_for_body_read(mut stream: TcpStream) -> TcpStream {
 
 #[tokio::test]
 async fn a_body_beyond_the_limit_of_its_address_stays_unread_until_another_ends() {
-    let (address, _requests) = start_gateway(&TestChain::new(&[1], 0), &Origins::default());
+    let (address, _requests) = start_adapter(&TestChain::new(&[1], 0), &Origins::default());
     let mut streams = Vec::new();
     for _ in 0..256 {
         streams.push(wait_for_body_read(send_headers(address, 1, 8 << 20).await).await);
@@ -66,7 +66,7 @@ async fn a_body_beyond_the_limit_of_its_address_stays_unread_until_another_ends(
     for _ in 0..3 {
         wait_for_body_read(send_headers(address, 2, 8 << 20).await).await;
     }
-    assert!(queued.try_read(&mut [0]).is_err(), "the gateway reads 257 bodies of one address");
+    assert!(queued.try_read(&mut [0]).is_err(), "the adapter reads 257 bodies of one address");
     streams.pop();
     wait_for_body_read(queued).await;
 }
@@ -78,7 +78,7 @@ async fn submissions_beyond_the_limit_of_their_address_wait_and_delay_no_others(
     let json = serde_json::json!({ "transaction": transaction, "wait_ms": 60_000 }).to_string();
     for (body_bytes, max_count) in [(128 << 10, 64), (2 << 20, 8)] {
         let origins = Origins::default();
-        let (address, mut requests) = start_gateway(&chain, &origins);
+        let (address, mut requests) = start_adapter(&chain, &origins);
         let mut body = json.clone().into_bytes();
         body.resize(body_bytes, b' ');
         let (mut streams, mut sessions) = (Vec::new(), Vec::new());
@@ -120,7 +120,7 @@ async fn bids_do_not_wait_for_the_commit_of_transfers_from_their_address() {
     let bid = chain.sign_operation(0, Timestamp(1), bid);
     for (body_bytes, parsed_count, transfer_count) in [(128 << 10, 64, 300), (2 << 20, 8, 16)] {
         let origins = Origins::default();
-        let (address, mut requests) = start_gateway(&chain, &origins);
+        let (address, mut requests) = start_adapter(&chain, &origins);
         let transfer = encode_body(&chain.sign_transfer(1, Timestamp(1)), body_bytes);
         let (mut streams, mut sessions) = (Vec::new(), Vec::new());
         for _ in 0..transfer_count {
@@ -129,7 +129,7 @@ async fn bids_do_not_wait_for_the_commit_of_transfers_from_their_address() {
         for _ in 0..parsed_count {
             sessions.push(requests.recv().await.unwrap());
         }
-        // The gateway accepts connections in order, so every transfer has a lower connection id.
+        // The adapter accepts connections in order, so every transfer has a lower connection id.
         streams.push(wait_for_body_read(send_headers(address, 2, 1).await).await);
         let boundary = origins.create_origin(address.ip(), std::time::Instant::now());
         streams.push(post_submission(address, 1, &encode_body(&bid, body_bytes)).await);
@@ -142,7 +142,7 @@ async fn bids_do_not_wait_for_the_commit_of_transfers_from_their_address() {
 #[tokio::test]
 async fn a_submission_beyond_the_queue_of_its_address_is_refused() {
     let chain = TestChain::new(&[1], 2);
-    let (address, _requests) = start_gateway(&chain, &Origins::default());
+    let (address, _requests) = start_adapter(&chain, &Origins::default());
     let transaction = hex::encode(dalton_types::encode(&chain.sign_transfer(1, Timestamp(1))));
     let json = serde_json::json!({ "transaction": transaction, "wait_ms": 60_000 });
     let mut body = json.to_string().into_bytes();
@@ -172,7 +172,7 @@ async fn only_a_body_with_a_bid_counts_as_waiting_while_the_host_has_not_read_it
         [(&transfer, 1000, false), (&bid, 1000, true), (&bid, 2 << 20, true)]
     {
         let origins = Origins::default();
-        let (address, mut requests) = start_gateway(&chain, &origins);
+        let (address, mut requests) = start_adapter(&chain, &origins);
         let transaction = hex::encode(dalton_types::encode(transaction));
         let json = serde_json::json!({ "transaction": transaction, "wait_ms": 60_000 });
         let mut body = json.to_string().into_bytes();
@@ -221,10 +221,10 @@ async fn a_bid_counts_as_waiting_at_every_step_from_the_accept_queue_to_the_host
     {
         let monitor = Arc::new(InputMonitor::new().unwrap());
         let origins = Origins::with_monitor(monitor.clone());
-        let (address, mut requests) = start_gateway(&chain, &origins);
+        let (address, mut requests) = start_adapter(&chain, &origins);
         tokio::task::yield_now().await;
         let head = format!("POST {path} HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len());
-        // Blocking calls, so that the gateway cannot run meanwhile.
+        // Blocking calls, so that the adapter cannot run meanwhile.
         let send_request = |_| {
             let mut stream = std::net::TcpStream::connect(address).unwrap();
             std::io::Write::write_all(&mut stream, &[head.as_bytes(), &body].concat()).unwrap();
@@ -235,7 +235,7 @@ async fn a_bid_counts_as_waiting_at_every_step_from_the_accept_queue_to_the_host
         while pipes.len() < streams.len() {
             assert!(has_wait_since(&monitor, &origins, sent_at), "{path}: {}", pipes.len());
             tokio::task::yield_now().await;
-            if let Ok((GatewayRequest::Connection { stream, .. }, origin)) = requests.try_recv() {
+            if let Ok((AdapterRequest::Connection { stream, .. }, origin)) = requests.try_recv() {
                 assert!(origin.get_arrival_time() < sent_at);
                 pipes.push(stream);
             }
@@ -257,7 +257,7 @@ async fn a_bid_counts_as_waiting_at_every_step_from_the_accept_queue_to_the_host
 async fn a_connection_that_waits_for_its_client_or_for_a_reply_is_no_waiting_bid() {
     let monitor = Arc::new(InputMonitor::new().unwrap());
     let origins = Origins::with_monitor(monitor.clone());
-    let (address, _requests) = start_gateway(&TestChain::new(&[1], 0), &origins);
+    let (address, _requests) = start_adapter(&TestChain::new(&[1], 0), &origins);
     let mut streams = Vec::new();
     for input in [
         "",

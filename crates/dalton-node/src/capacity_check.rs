@@ -6,12 +6,12 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dalton_node_runtime::{Finding, Severity};
 use dalton_types::{
     Batch, ChainContext, Operation, PrivateKey, Signer, Timestamp, Transaction, ValidatorIndex,
     decode_and_check_batches,
 };
 
-use crate::doctor::{Finding, Severity};
 use crate::verification::get_verification_thread_count;
 
 /// A machine needs this multiple of the capacity, to drain a backlog at full load.

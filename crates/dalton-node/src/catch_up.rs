@@ -6,15 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_network::{NetworkSender, Priority};
+use dalton_node_runtime::{LogThrottle, Mailbox, NodeError, Poll, ThreadGroup, ThreadPriority};
+use dalton_node_setup::send_message;
 use dalton_storage::{BlockReader, StorageError};
 use dalton_types::{BatchId, Height, ValidatorIndex};
 use dalton_validator::PeerMessage;
-
-use crate::NodeError;
-use crate::mailbox::{Mailbox, Poll};
-use crate::peers::send_message;
-use crate::threads::{ThreadGroup, ThreadPriority};
-use crate::throttle::LogThrottle;
 
 /// A further request is dropped, and the peer repeats it after a timeout. A peer that catches up
 /// sends one for the batches of each block that it holds.

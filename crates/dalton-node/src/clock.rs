@@ -5,14 +5,13 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use dalton_network::RawInstant;
+use dalton_node_runtime::{Mailbox, NodeError, Poll, ThreadGroup, ThreadPriority};
 use dalton_types::{ClockReading, MonotonicTime, SourceTime};
 use dalton_validator::{Event, count_retry_periods};
 
+use crate::SourceClockEmulation;
 use crate::clock_error_bound::read_cached_error_bound_ns;
 use crate::inbox::Inbox;
-use crate::mailbox::{Mailbox, Poll};
-use crate::threads::{ThreadGroup, ThreadPriority};
-use crate::{NodeError, SourceClockEmulation};
 
 /// A longer gap between the reads of the two clocks means that the thread was preempted.
 const MAX_READ_GAP: Duration = Duration::from_micros(50);

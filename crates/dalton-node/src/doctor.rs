@@ -1,25 +1,26 @@
 //! Checks of a node's files, links, clock, processor and disk. They change nothing, so the node may run.
 
 use std::collections::HashSet;
-use std::fmt::Display;
 use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use dalton_archive::Archive;
-use dalton_client::tls::{ClientTls, load_acceptor};
+use dalton_client::tls::ClientTls;
 use dalton_client::{Client, ClientConfig, files};
 use dalton_client_protocol::{
     FrameReader, Hello, MAX_RESPONSE_BYTES, Query, Reply, Request, Response, encode_frame,
 };
 use dalton_network::{bind_tcp_listener, bind_udp_socket};
+use dalton_node_runtime::{
+    CertificateCheck, Finding, NodeError, STATUS_TIMEOUT, Severity, get_local_address,
+};
+use dalton_node_setup::{Membership, NodeConfig, list_endpoints, load_tls};
 use dalton_storage::{StorageConfig, check_directory};
 use dalton_types::{ChainContext, MAX_SOURCE_ERROR, ReplicationStatus, Signer, ValidatorIndex};
 use rustix::fs::OFlags;
-use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -28,44 +29,13 @@ use tokio::time::timeout;
 use crate::capacity_check::{
     WRITTEN_MIB, check_cpu_capacity, check_disk_capacity, measure_median_duration,
 };
-use crate::certificate_check::CertificateCheck;
 use crate::clock_error_bound::read_error_bound;
-use crate::membership::{Membership, list_endpoints};
-use crate::node::load_tls;
-use crate::{ArchiveConfig, NodeConfig, NodeError};
 
 /// The recovery and safe-lead figures assume round trips up to this.
 const MAX_ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(350);
 /// A commit takes three syncs in a row.
 const MAX_SYNC_DURATION: Duration = Duration::from_millis(20);
 const SYNC_SAMPLE_COUNT: usize = 21;
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Severity {
-    Ok,
-    Warning,
-    /// The validator cannot take part, or breaks an assumption of the guarantees.
-    Error,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct Finding {
-    pub check: String,
-    pub severity: Severity,
-    pub message: String,
-}
-
-impl Severity {
-    pub(crate) fn create_finding(self, check: impl Display, message: impl Display) -> Finding {
-        Finding { check: check.to_string(), severity: self, message: message.to_string() }
-    }
-
-    pub(crate) fn unless(self, is_ok: bool) -> Self {
-        if is_ok { Self::Ok } else { self }
-    }
-}
 
 /// Fails only if the genesis file, a key or the peer list would keep the node from starting.
 /// `tls` has the roots that clients trust.
@@ -109,50 +79,6 @@ pub async fn diagnose_node(
         vec![Severity::Error.create_finding("disk", message)]
     }));
     Ok(findings)
-}
-
-/// Checks an archive node's TLS certificate for the address that the ledger gives to clients.
-pub async fn diagnose_archive(
-    config: &ArchiveConfig,
-    roots: Option<ClientTls>,
-) -> Result<Vec<Finding>, NodeError> {
-    let context = Arc::new(files::load_genesis(&config.resolve_path(&config.genesis_file))?.1);
-    let key = files::load_private_key(&config.resolve_path(&config.key_file))?.get_public_key();
-    let client_config =
-        ClientConfig { lookup_timeout: STATUS_TIMEOUT, ..config.load_client_config()? };
-    let roots = roots.or_else(|| client_config.tls.clone());
-    let client = Client::new(context.clone(), client_config)?;
-    // As for the node, the store's proofs have the validators' current addresses. It may be new.
-    let open_archive =
-        async { Archive::open(config.store.open_store(&config.directory)?, context).await };
-    if let Ok(Ok(archive)) = timeout(STATUS_TIMEOUT, open_archive).await {
-        let _ =
-            client.share_configurations().append_proofs(archive.get_configurations().get_proofs());
-    }
-    let address = match client.list_archives().await {
-        Ok(entries) => (entries.iter().find(|entry| entry.public_key == key))
-            .map(|entry| entry.address.clone())
-            .ok_or_else(|| format!("the ledger has no archive with the key {key}")),
-        Err(error) => Err(format!("cannot read the ledger's archives: {error}")),
-    };
-    let (Ok(message) | Err(message)) = &address;
-    let mut findings =
-        vec![Severity::Warning.unless(address.is_ok()).create_finding("registration", message)];
-    if let Some(files) = config.resolve_tls_files() {
-        load_acceptor(&files.certificate_file, &files.private_key_file)?;
-        let local_address = get_local_address(config.client_listen_address).to_string();
-        let check = CertificateCheck::new(&files, roots, Vec::from_iter(address), local_address)?;
-        findings.extend(check.check_file(&files)?);
-        findings.extend(check.check_listener().await);
-    }
-    Ok(findings)
-}
-
-fn get_local_address(mut listen_address: SocketAddr) -> SocketAddr {
-    if listen_address.ip().is_unspecified() {
-        listen_address.set_ip(Ipv4Addr::LOCALHOST.into());
-    }
-    listen_address
 }
 
 async fn check_client_port(

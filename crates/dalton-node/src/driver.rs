@@ -3,12 +3,15 @@
 use std::time::Instant;
 
 use dalton_network::{InboundPermit, Network, NetworkSender};
+use dalton_node_runtime::{LogThrottle, NodeError};
+use dalton_node_setup::Membership;
 use dalton_storage::{PendingSync, Storage};
 use dalton_types::{
     ClockReading, MAX_VALIDATOR_COUNT, Refusal, Transaction, ValidatorMask, ValidatorStatus,
 };
 use dalton_validator::{Action, DictionaryCodec, EarlySync, Event, StateMachine, Task};
 
+use crate::NodeClock;
 use crate::account_limits::AccountLimits;
 use crate::admission::{AdmissionResult, AdmissionResultSender, Allowance, FlushDeadline};
 use crate::catch_up::{CatchUpRequest, CatchUpServer};
@@ -16,7 +19,6 @@ use crate::clock::CloseTimer;
 use crate::execution::ExecutionWorker;
 use crate::health::{HealthMonitor, get_history_start};
 use crate::inbox::{Inbox, Queues};
-use crate::membership::Membership;
 use crate::metrics::CommitMetrics;
 use crate::opening::OpeningWorkers;
 use crate::pruning::{Pruning, is_needed_for_pruning};
@@ -25,9 +27,7 @@ use crate::sealing::SealingWorkers;
 use crate::send_buffer::SendBuffer;
 use crate::state_writer::StateWriter;
 use crate::sync::SyncInbox;
-use crate::throttle::LogThrottle;
 use crate::verification::Verification;
-use crate::{NodeClock, NodeError};
 
 pub struct Driver {
     pub machine: DictionaryCodec<dyn StateMachine>,
@@ -102,7 +102,7 @@ impl Driver {
         let validator = self.machine.get_validator();
         let height = validator.get_ledger().get_height();
         tracing::info!(%release, %height, "the chain requires another release");
-        let handover = Some(Box::new(validator.create_handover()));
+        let handover = Some(dalton_types::encode(&validator.create_handover()));
         // The process is replaced or exits next, and freeing the ledger would delay that.
         std::mem::forget(self.machine);
         NodeError::ReleaseRequired { release, handover }

@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
+use dalton_node_runtime::{Mailbox, NodeError, ThreadGroup, ThreadPriority};
 use dalton_replica::ExecutionJob;
 use dalton_validator::Event;
 
-use crate::NodeError;
 use crate::inbox::Inbox;
-use crate::mailbox::Mailbox;
-use crate::threads::{ThreadGroup, ThreadPriority};
 
 pub struct ExecutionWorker {
     /// The validator runs one job at a time.

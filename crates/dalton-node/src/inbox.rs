@@ -6,14 +6,13 @@ use std::time::{Duration, Instant};
 
 use dalton_admission::BidWaits;
 use dalton_network::InboundPermit;
+use dalton_node_runtime::{Mailbox, Poll, ThreadGroup};
 use dalton_types::{
     AuctionId, LinkStatus, Refusal, TransactionId, ValidatorIndex, ValidatorStatus,
 };
 use dalton_validator::{Event, Validator};
 
 use crate::admission::{Submission, VerifiedQueue};
-use crate::mailbox::{Mailbox, Poll};
-use crate::threads::ThreadGroup;
 
 /// One round takes at most this many items from each queue, and timers run between rounds. So
 /// client load delays a consensus event by at most one round.

@@ -6,8 +6,7 @@
 use std::ffi::c_long;
 use std::hint::black_box;
 
-use crate::NodeError;
-use crate::threads::{ThreadGroup, ThreadPriority};
+use dalton_node_runtime::{NodeError, ThreadGroup, ThreadPriority};
 
 /// With the default of 1 s, mimalloc returns each block's buffers to the kernel, which zeroes them
 /// again for the next block. It waits four times this long for whole arena pages.

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::AtomicU64;
 
+use dalton_node_server::encode_registry;
+use dalton_node_setup::NodeConfig;
 use dalton_types::{
     BlockHeader, ReplicationStatus, StandingState, Timestamp, ValidatorIndex, find_archived_height,
 };
@@ -11,8 +13,6 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-
-use crate::NodeConfig;
 
 const COMMIT_LAG_BUCKETS_S: [f64; 12] =
     [0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 2.0, 5.0, 20.0];
@@ -180,11 +180,4 @@ pub fn encode_metrics(
     let help = "The free space below which submissions are refused";
     registry.register("disk_min_free_bytes", help, ConstGauge::new(min_free_bytes));
     encode_registry(&registry)
-}
-
-pub fn encode_registry(registry: &Registry) -> String {
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, registry)
-        .expect("a String accepts all text");
-    text
 }

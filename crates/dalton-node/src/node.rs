@@ -4,43 +4,39 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use dalton_client::files;
-use dalton_client::tls::{TlsAcceptor, load_acceptor};
-use dalton_network::{
-    LinkEmulator, Network, NetworkConfig, TrafficCounters, bind_tcp_listener, bind_udp_socket,
+use dalton_network::{LinkEmulator, Network, NetworkConfig, TrafficCounters, bind_udp_socket};
+use dalton_node_recovery::{RecoveryError, complete_recovery, restrict_voting};
+use dalton_node_runtime::{
+    NodeError, ReleaseStore, StopSignal, ThreadGroup, ThreadPriority,
+    select_vote_thread_initializer, start_release_monitor, take_handover,
 };
-use dalton_storage::{Storage, StorageConfig, StorageError, StorageEvent};
-use dalton_types::{Application, ChainContext, Genesis, Nonce, PrivateKey, RecoveredState, Signer};
+use dalton_node_server::{
+    AccessConfig, ConnectionLimits, bind_listener, start_adapter, start_operator_port,
+};
+use dalton_node_setup::{Credentials, NodeConfig, load_calibration, load_secrets, open_storage};
+use dalton_storage::{StorageConfig, StorageEvent};
+use dalton_types::{Application, Signer};
 use dalton_validator::{Event, HANDOVER_TIMEOUT, Identity, StateMachine, Validator};
 
 use crate::account_limits::AccountLimits;
 use crate::admission::{Admission, Allowance, FlushDeadline};
 use crate::catch_up::CatchUpServer;
-use crate::chain_recovery::{RecoveryError, complete_recovery, restrict_voting};
 use crate::clock::CloseTimer;
-use crate::descriptors::ConnectionLimits;
 use crate::driver::Driver;
-
 use crate::execution::ExecutionWorker;
 use crate::health::HealthMonitor;
-use crate::http::start_gateway;
 use crate::inbox::Inbox;
-use crate::membership::Membership;
 use crate::metrics::CommitMetrics;
+use crate::monitoring::MonitoredValidator;
 use crate::opening::OpeningWorkers;
-use crate::operator_port::{MonitoredValidator, start_operator_port};
-use crate::proof_exchange::ProofExchange;
 use crate::pruning::{PrunableRanges, Pruning};
 use crate::recent_blocks::RecentBlocks;
-use crate::recovery::LedgerSource;
-use crate::sealing::{SealingWorkers, load_secrets};
-use crate::server::{AccessConfig, Backend, start_server};
+use crate::sealing::SealingWorkers;
+use crate::server::{Backend, start_server};
 use crate::state_writer::StateWriter;
 use crate::sync::{NodeHost, SyncInbox};
-use crate::threads::{StopSignal, ThreadGroup, ThreadPriority, select_vote_thread_initializer};
-use crate::upgrade::{ReleaseStore, find_required_release, start_release_monitor, take_handover};
 use crate::verification::Verification;
-use crate::{NodeClock, NodeConfig, NodeError, memory, peers, recovery};
+use crate::{NodeClock, memory, peers};
 
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -75,28 +71,6 @@ pub struct Node {
     operator_address: Option<SocketAddr>,
 }
 
-/// The genesis and key files of a validator.
-pub(crate) struct Credentials {
-    pub genesis: Genesis,
-    private_key: PrivateKey,
-    /// Its context is that of the genesis file.
-    pub identity: Identity,
-    pub membership: Membership,
-    tls: Option<TlsAcceptor>,
-}
-
-/// Checks the files that `config` names, and creates a data directory that votes at once. Only a
-/// genesis validator that has never voted may use it. Refuses to overwrite an existing directory.
-pub fn init_node(config: &NodeConfig) -> Result<(), NodeError> {
-    let credentials = Credentials::load(config)?;
-    let storage_config = credentials.create_storage_config(config);
-    // A validator that was added later may have voted since, like any other.
-    Ok(match credentials.identity.is_member() {
-        true => Storage::create(&storage_config),
-        false => Storage::create_for_rejoin(&storage_config),
-    }?)
-}
-
 /// Runs a validator until SIGINT or SIGTERM, or until it fails. Call it outside an async runtime.
 pub fn run_node(config: &NodeConfig) -> Result<(), NodeError> {
     Node::start(config, NodeOptions::default())?.run_until_signal()
@@ -107,7 +81,7 @@ impl Node {
     /// first blocks until a quorum has installed that recovery too.
     pub fn start(config: &NodeConfig, options: NodeOptions) -> Result<Self, NodeError> {
         memory::configure_allocator(config.limits.reserved_memory_mib);
-        crate::upgrade::check_early_start(config)?;
+        dalton_node_setup::check_early_start(config)?;
         complete_recovery(config, options.peer_socket.as_ref()).map_err(|error| match error {
             RecoveryError::Node(error) => *error,
             error => NodeError::Halted { reason: error.to_string() },
@@ -149,7 +123,7 @@ impl Node {
         if let Some(last_record) = recovered.recent_blocks.last() {
             membership.append_proof(last_record, ledger.get_context());
         }
-        let (height, calibration) = (ledger.get_height(), recovery::load_calibration(&storage));
+        let (height, calibration) = (ledger.get_height(), load_calibration(&storage));
         let mut validator =
             Validator::new(identity.clone(), ledger, recovered, calibration, clock.read_clocks());
         validator.enable_sealing(secrets, &rand::random());
@@ -178,9 +152,12 @@ impl Node {
         )?;
         let validator_count = membership.linked_context.validators.get_count();
         let has_http = config.http_listen_address.is_some();
-        let connection_limits =
-            ConnectionLimits::for_validator(&config.limits, has_http, validator_count)
-                .fit_to_process()?;
+        let connection_limits = ConnectionLimits::for_validator(
+            config.limits.max_client_connections as usize,
+            config.limits.max_http_connections as usize * usize::from(has_http),
+            validator_count,
+        )
+        .fit_to_process()?;
         let network_config = NetworkConfig {
             traffic,
             emulator: link_emulator,
@@ -204,8 +181,14 @@ impl Node {
         let network = Network::start(network_config, peer_socket, handler)?;
         network.set_configuration_proofs(membership.configurations.get_chain().get_proofs());
 
-        membership.start_fetcher(&mut threads, inbox.clone())?;
-        start_release_monitor(&mut threads, releases, inbox.clone())?;
+        let fetcher_inbox = inbox.clone();
+        membership.start_fetcher(&mut threads, move || {
+            fetcher_inbox.push_inspection(Box::new(|_, _| {}));
+        })?;
+        let monitor_inbox = inbox.clone();
+        start_release_monitor(&mut threads, releases, move |release| {
+            monitor_inbox.push_event(Event::StagedRelease(release), None);
+        })?;
 
         let host = NodeHost {
             source,
@@ -252,7 +235,7 @@ impl Node {
             snapshots: storage.get_snapshot_store(),
             reader: storage.get_reader(),
         };
-        let gateway_config = dalton_http::GatewayConfig {
+        let adapter_config = dalton_http::AdapterConfig {
             genesis: genesis.clone(),
             configurations: backend.configurations.clone(),
             validator: identity.index,
@@ -262,16 +245,16 @@ impl Node {
             max_connections: connection_limits.http_count,
             origins: backend.origins.clone(),
         };
-        let gateway_requests = start_gateway(
+        let adapter_requests = start_adapter(
             &mut threads,
             options.http_listener,
             config.http_listen_address,
-            gateway_config,
+            adapter_config,
         )?;
         start_server(
             &mut threads,
             client_listener,
-            gateway_requests,
+            adapter_requests,
             backend,
             admission_result_receiver,
         )?;
@@ -377,97 +360,6 @@ impl Node {
     }
 }
 
-impl Credentials {
-    pub(crate) fn load(config: &NodeConfig) -> Result<Self, NodeError> {
-        Self::load_with(config, |context, private_key| {
-            Membership::load(config, context, private_key.get_public_key())
-        })
-    }
-
-    /// `peer_socket` replaces `peer_listen_address`.
-    pub(crate) fn load_with_peers(
-        config: &NodeConfig,
-        peer_socket: Option<&UdpSocket>,
-    ) -> Result<Self, NodeError> {
-        Self::load_with(config, |context, private_key| {
-            let exchange = ProofExchange { config, private_key, peer_socket };
-            Membership::load_with_peers(context, &exchange)
-        })
-    }
-
-    /// Also trusts the verified `proofs`. It does not wait for endpoints, which may all be stopped.
-    pub(crate) fn load_for_command(
-        config: &NodeConfig,
-        proofs: &[dalton_types::ConfigurationProof],
-    ) -> Result<Self, NodeError> {
-        Self::load_with(config, |context, private_key| {
-            let context = Arc::unwrap_or_clone(context).extend_checkpoint(proofs);
-            let exchange = ProofExchange { config, private_key, peer_socket: None };
-            Membership::try_load_with_peers(
-                context.expect("`proofs` are verified").into(),
-                &exchange,
-            )
-        })
-    }
-
-    fn load_with(
-        config: &NodeConfig,
-        load_membership: impl FnOnce(Arc<ChainContext>, &PrivateKey) -> Result<Membership, NodeError>,
-    ) -> Result<Self, NodeError> {
-        config.check_ranges()?;
-        let (genesis, context) = files::load_genesis(&config.genesis_file)?;
-        let private_key = files::load_private_key(&config.key_file)?;
-        let context = Arc::new(context);
-        let membership = load_membership(context.clone(), &private_key)?;
-        if let Some(release) = find_required_release(&membership.configurations.get_latest()) {
-            return Err(NodeError::ReleaseRequired { release, handover: None });
-        }
-        let signer = Arc::new(private_key.clone());
-        let incarnation = Nonce(rand::random());
-        let identity = Identity { context, index: membership.index, signer, incarnation };
-        Ok(Self { genesis, private_key, identity, membership, tls: load_tls(config)? })
-    }
-
-    pub(crate) fn create_ledger_source(
-        &self,
-        config: &NodeConfig,
-        storage: &Storage,
-    ) -> LedgerSource {
-        LedgerSource {
-            genesis: self.genesis.clone(),
-            genesis_context: self.identity.context.clone(),
-            account_table_file: config.account_table_file.clone(),
-            reader: storage.get_reader(),
-            snapshots: storage.get_snapshot_store(),
-        }
-    }
-
-    pub(crate) fn create_storage_config(&self, config: &NodeConfig) -> StorageConfig {
-        let context = self.identity.context.clone();
-        StorageConfig::new(&config.data_directory, context, self.identity.index)
-    }
-}
-
-pub(crate) fn load_tls(config: &NodeConfig) -> Result<Option<TlsAcceptor>, NodeError> {
-    let tls = config.tls.as_ref();
-    Ok(tls.map(|tls| load_acceptor(&tls.certificate_file, &tls.private_key_file)).transpose()?)
-}
-
-/// Creates a missing or empty directory, which votes only after a `Rejoin`.
-pub(crate) fn open_storage(
-    config: &StorageConfig,
-    handler: impl FnMut(StorageEvent) + Clone + Send + 'static,
-) -> Result<(Storage, RecoveredState), StorageError> {
-    match Storage::open(config, handler.clone()) {
-        Err(StorageError::NotInitialized(path)) => {
-            Storage::create_for_rejoin(config)?;
-            tracing::warn!(path = %path.display(), "created the missing or empty data directory");
-            Storage::open(config, handler)
-        }
-        result => result,
-    }
-}
-
 fn create_storage_handler(
     stop_signal: &Arc<StopSignal>,
     inbox: &Inbox,
@@ -479,17 +371,6 @@ fn create_storage_handler(
         }
         StorageEvent::Failed(error) => stop_signal.report_failure(error.into()),
     }
-}
-
-pub(crate) fn bind_listener(
-    bound: Option<TcpListener>,
-    name: &'static str,
-    address: SocketAddr,
-) -> Result<TcpListener, NodeError> {
-    let describe_error = |cause| NodeError::Listen { name, address, cause };
-    let listener = bound.map_or_else(|| bind_tcp_listener(address), Ok).map_err(describe_error)?;
-    tracing::info!("{name} is {}", listener.local_addr().map_err(describe_error)?);
-    Ok(listener)
 }
 
 fn bind_peer_socket(bound: Option<UdpSocket>, address: SocketAddr) -> Result<UdpSocket, NodeError> {

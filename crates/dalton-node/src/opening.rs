@@ -8,12 +8,10 @@ use std::num::NonZero;
 use std::sync::{Arc, mpsc};
 
 use dalton_ledger::OpeningJob;
+use dalton_node_runtime::{Mailbox, NodeError, ThreadGroup, ThreadPriority};
 use dalton_validator::{Event, MAX_RUNNING_OPENING_JOBS};
 
-use crate::NodeError;
 use crate::inbox::Inbox;
-use crate::mailbox::Mailbox;
-use crate::threads::{ThreadGroup, ThreadPriority};
 
 pub struct OpeningWorkers {
     /// At most [`MAX_RUNNING_OPENING_JOBS`].

@@ -2,37 +2,19 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use dalton_client::SharedConfigurations;
-use dalton_network::{NetworkEvent, NetworkSender};
-use dalton_types::{MAX_VALIDATOR_COUNT, ValidatorIndex};
+use dalton_network::NetworkEvent;
+use dalton_node_runtime::LogThrottle;
+use dalton_types::MAX_VALIDATOR_COUNT;
 use dalton_validator::{Event, PeerMessage};
 
 use crate::NodeClock;
 use crate::inbox::Inbox;
 use crate::pruning::PrunableRanges;
 use crate::sync::SyncInbox;
-use crate::throttle::LogThrottle;
 
 /// The pause after a malformed frame, per byte. It holds such frames to 100 KB/s.
 const MALFORMED_BYTE_PAUSE: Duration = Duration::from_micros(10);
-
-/// Sends to `recipient`, or to all other validators if it is `None`.
-pub fn send_message(
-    network: &NetworkSender,
-    recipient: Option<ValidatorIndex>,
-    message: &PeerMessage,
-) {
-    let priority = message.get_priority();
-    let payload = Bytes::from(dalton_types::encode(message));
-    let result = match recipient {
-        Some(recipient) => network.send_frame(recipient, priority, payload),
-        None => network.broadcast_frame(priority, payload),
-    };
-    if let Err(error) = result {
-        tracing::error!(%error, "cannot send a peer message");
-    }
-}
 
 /// Returns the handler that decodes frames on the network thread.
 pub fn create_event_handler(

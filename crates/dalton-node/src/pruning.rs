@@ -14,6 +14,10 @@ use std::time::{Duration, Instant};
 
 use dalton_ledger::Ledger;
 use dalton_network::NetworkSender;
+use dalton_node_runtime::{
+    LogThrottle, Mailbox, NodeError, ThreadGroup, ThreadPriority, describe_system_error,
+};
+use dalton_node_setup::{NodeConfig, PruningConfig, send_message};
 use dalton_storage::{BlockPruner, BlockReader, SnapshotStore, Storage, StorageError};
 use dalton_types::{
     Application, ArchiveEntry, CommittedBlock, Height, HeightRange, Operation, PublicKey,
@@ -23,13 +27,7 @@ use dalton_validator::PeerMessage;
 use parking_lot::Mutex;
 
 use self::sample::{Connector, Partition, Sampler};
-use crate::error::describe_system_error;
 use crate::health::get_history_start;
-use crate::mailbox::Mailbox;
-use crate::peers::send_message;
-use crate::threads::{ThreadGroup, ThreadPriority};
-use crate::throttle::LogThrottle;
-use crate::{NodeConfig, NodeError, PruningConfig};
 
 /// Each advance of the pruned height costs four syncs.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(5);

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use dalton_sealing::{Job, Lane, Secrets};
-use dalton_storage::{SecretStore, Storage};
+use dalton_node_runtime::{Mailbox, NodeError, ThreadGroup, ThreadPriority};
+use dalton_sealing::{Job, Lane};
+use dalton_storage::Storage;
 use dalton_validator::Event;
 
-use crate::NodeError;
 use crate::inbox::Inbox;
-use crate::mailbox::Mailbox;
-use crate::threads::{ThreadGroup, ThreadPriority};
 
 /// A lane has at most one job outstanding.
 type JobSlot = Arc<Mailbox<Option<Job>>>;
@@ -49,16 +47,5 @@ impl SealingWorkers {
             Lane::Recovery => &self.recovery,
         };
         slot.update_state(|slot| *slot = Some(job));
-    }
-}
-
-/// Damaged secrets count as missing ones: the validator keeps voting, and asks for new shares.
-pub fn load_secrets(store: &SecretStore) -> Result<Secrets, NodeError> {
-    match store.read_secrets(Secrets::decode_bytes) {
-        Err(error) if error.is_damage() => {
-            tracing::error!(%error, "the sealing secrets are damaged, so their shares are lost");
-            Ok(Secrets::default())
-        }
-        result => Ok(result?.unwrap_or_default()),
     }
 }

@@ -5,12 +5,9 @@ use std::time::Instant;
 
 use dalton_clock::Calibration;
 use dalton_ledger::Snapshot;
+use dalton_node_runtime::{Mailbox, NodeError, ThreadGroup, ThreadPriority};
 use dalton_storage::{SnapshotStore, Storage, StorageError};
 use dalton_types::{Height, SNAPSHOT_DISTANCE_BLOCKS};
-
-use crate::NodeError;
-use crate::mailbox::Mailbox;
-use crate::threads::{ThreadGroup, ThreadPriority};
 
 /// Keeps the snapshot that the last header names, and gives a peer time to download it.
 const RETAINED_SPAN_BLOCKS: u64 = 2 * SNAPSHOT_DISTANCE_BLOCKS;

@@ -11,6 +11,8 @@ use bytes::Bytes;
 use dalton_client::SharedConfigurations;
 use dalton_consensus::describe_discarded_block;
 use dalton_network::{InboundPermit, NetworkSender};
+use dalton_node_runtime::{Mailbox, NodeError, Poll, StopSignal, ThreadGroup, ThreadPriority};
+use dalton_node_setup::{LedgerSource, send_message};
 use dalton_storage::{BlockWriter, StorageError, read_ancestry, write_ancestry};
 use dalton_sync::{Host, Progress, SyncMessage, Synchronizer};
 use dalton_types::{
@@ -19,12 +21,8 @@ use dalton_types::{
 };
 use dalton_validator::{Event, PeerMessage, RestoredState};
 
+use crate::NodeClock;
 use crate::inbox::Inbox;
-use crate::mailbox::{Mailbox, Poll};
-use crate::peers::send_message;
-use crate::recovery::LedgerSource;
-use crate::threads::{StopSignal, ThreadGroup, ThreadPriority};
-use crate::{NodeClock, NodeError};
 
 #[derive(Default)]
 struct Inputs {

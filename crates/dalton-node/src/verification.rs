@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::num::NonZero;
 use std::sync::Arc;
 
+use dalton_node_runtime::{Mailbox, NodeError, ThreadGroup, ThreadPriority};
 use dalton_types::{
     Batch, ChainContext, CheckedBatch, Ed25519Backend, Parameters, SignatureScheme, Timestamp,
     Transaction, iter_transactions, void_invalid_batches,
@@ -16,11 +17,9 @@ use dalton_validator::Event;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-pub use self::cache::SignatureCache;
-use crate::NodeError;
 use crate::inbox::Inbox;
-use crate::mailbox::Mailbox;
-use crate::threads::{ThreadGroup, ThreadPriority};
+
+pub use self::cache::SignatureCache;
 
 /// The default is one per core, up to what about 800,000 signatures per second need.
 pub fn get_verification_thread_count(configured_count: Option<u32>) -> usize {

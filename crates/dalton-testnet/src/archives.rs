@@ -8,7 +8,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use dalton_client::{Client, Outcome, files};
-use dalton_node::{ArchiveConfig, NodeConfig};
+use dalton_node::NodeConfig;
+use dalton_node_archive::ArchiveConfig;
 use dalton_types::{
     Approval, ConfigurationChange, ConfigurationUpdate, MAX_ARCHIVE_COUNT, MAX_VALIDATOR_COUNT,
     Operation, PrivateKey, Signer, ValidatorIndex,

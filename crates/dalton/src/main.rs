@@ -21,7 +21,8 @@ use crate::output::{ExitStatus, Output};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-static VERSION: LazyLock<String> = LazyLock::new(|| dalton_node::get_running_release().to_string());
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| dalton_node_runtime::get_running_release().to_string());
 
 /// A Byzantine fault tolerant ledger whose validators measure each block's time jointly.
 ///

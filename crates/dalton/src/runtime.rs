@@ -15,7 +15,7 @@ pub struct Interrupts {
 
 impl Interrupts {
     pub fn register() -> Result<Self> {
-        let handles_hangup = !dalton_node::is_hangup_ignored()?;
+        let handles_hangup = !dalton_node_runtime::is_hangup_ignored()?;
         Ok(Self {
             interrupt: signal(SignalKind::interrupt())?,
             terminate: signal(SignalKind::terminate())?,

@@ -9,7 +9,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_client::protocol::ArchiveStatus;
 use dalton_client::{Client, ClientConfig, Endpoint, files};
-use dalton_node::{ArchiveConfig, ArchiveNode};
+use dalton_node_archive::{ArchiveConfig, ArchiveNode};
 use dalton_simulator::history::ReferenceTime;
 use dalton_simulator::plan::Plan;
 use dalton_simulator::report::{Resources, update_maximum};

@@ -11,7 +11,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use dalton_client::{ClientConfig, Endpoint, files};
-use dalton_node::{ArchiveConfig, NodeConfig, ReadAccess, SourceClockEmulation};
+use dalton_node::{NodeConfig, ReadAccess, SourceClockEmulation};
+use dalton_node_archive::ArchiveConfig;
 use dalton_simulator::byzantine::find_chain_name;
 use dalton_simulator::plan::Plan;
 use dalton_simulator::scenario::{Scenario, ScenarioError};

@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use dalton_client::files;
 use dalton_network::{LinkConditions, LinkEmulator};
-use dalton_node::{HookContext, Node, NodeClock, NodeConfig, NodeOptions, ReleaseStore, Successor};
+use dalton_node::{HookContext, Node, NodeClock, NodeConfig, NodeOptions};
+use dalton_node_runtime::{ReleaseStore, Successor};
 use dalton_simulator::byzantine::{Coalition, apply_behaviours};
 use dalton_simulator::faults::{FaultEvent, FaultState};
 use dalton_simulator::history::{Observation, ReferenceTime};
@@ -34,7 +35,7 @@ const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 /// Runs the validator of `config_file`, which must be in the directory of a run.
 pub fn run_node(config_file: &Path) -> Result<()> {
     // The node's threads inherit this, and so does the edited copy of the binary after an upgrade.
-    if dalton_node::get_running_release().to_string() == env!("CARGO_PKG_VERSION") {
+    if dalton_node_runtime::get_running_release().to_string() == env!("CARGO_PKG_VERSION") {
         rustix::process::nice(NICE_INCREMENT).context("cannot lower the process's priority")?;
     }
     dalton_testnet::exit_with_owner();

@@ -79,7 +79,7 @@ pub fn prepare_hosts(
         |archive, config, address| {
             let (host, port) = (
                 &archive_hosts[archive % archive_hosts.len()],
-                dalton_node::DEFAULT_ARCHIVE_PORT + archive as u16,
+                dalton_node_archive::DEFAULT_ARCHIVE_PORT + archive as u16,
             );
             (config.client_listen_address, config.http_listen_address) =
                 ((find_listen_ip(host), port).into(), None);

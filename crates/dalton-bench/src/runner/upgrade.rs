@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use dalton_client::Client;
-use dalton_node::ReleaseStore;
+use dalton_node_runtime::ReleaseStore;
 use dalton_simulator::history::ReferenceTime;
 use dalton_simulator::plan::Plan;
 use dalton_simulator::workload::{AUCTIONEER, derive_account_seed};

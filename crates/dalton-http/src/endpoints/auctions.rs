@@ -14,11 +14,11 @@ use dalton_types::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::Gateway;
+use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 use crate::session::describe_unexpected_response;
 
-impl Gateway {
+impl Adapter {
     /// Returns the block with the settlement of `bidder`, or else with the result.
     async fn load_outcome(
         &self,
@@ -85,10 +85,10 @@ pub struct ResultAnswer {
 }
 
 pub async fn get_result(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     ResultParameters { auction_id }: ResultParameters,
 ) -> Result<ResultAnswer, ApiError> {
-    let certificate = gateway.certify_outcome(auction_id, None).await?;
+    let certificate = adapter.certify_outcome(auction_id, None).await?;
     Ok(ResultAnswer { certificate: certificate.ok_or_else(describe_unexpected_response)? })
 }
 
@@ -107,10 +107,10 @@ pub struct SettlementAnswer {
 }
 
 pub async fn get_settlement(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     SettlementParameters { auction_id, bidder }: SettlementParameters,
 ) -> Result<SettlementAnswer, ApiError> {
-    Ok(SettlementAnswer { certificate: gateway.certify_outcome(auction_id, Some(bidder)).await? })
+    Ok(SettlementAnswer { certificate: adapter.certify_outcome(auction_id, Some(bidder)).await? })
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -129,10 +129,10 @@ struct DemandLevel {
 }
 
 pub async fn get_demand(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     ResultParameters { auction_id }: ResultParameters,
 ) -> Result<DemandAnswer, ApiError> {
-    let blocks = gateway.load_settlement_blocks(auction_id).await?;
+    let blocks = adapter.load_settlement_blocks(auction_id).await?;
     let events = blocks.iter().flat_map(BlockContent::get_events);
     let result = events.clone().find(|event| event.is_result_of(auction_id));
     let auction =

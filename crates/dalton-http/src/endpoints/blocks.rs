@@ -18,7 +18,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::Gateway;
+use crate::Adapter;
 use crate::error::{ApiError, ErrorBody, ErrorCode};
 use crate::json::append_json;
 use crate::session::{Session, describe_unexpected_response};
@@ -68,7 +68,7 @@ pub struct StreamParameters {
     include_events: bool,
 }
 
-impl Gateway {
+impl Adapter {
     pub(super) async fn load_content(&self, query: Query) -> Result<BlockContent, ApiError> {
         match self.send_query(query).await? {
             Reply::BlockContents(contents) => contents.into_iter().next(),
@@ -104,34 +104,34 @@ impl Gateway {
         mut session: Session,
         include_events: bool,
     ) -> Result<(Bytes, Session), ApiError> {
-        let gateway = self.clone();
+        let adapter = self.clone();
         self.run_on_worker(async move {
             let Ok(reply) = timeout(KEEPALIVE_INTERVAL, session.reader.read_reply()).await else {
                 return Ok((Bytes::from_static(b":\n\n"), session));
             };
-            let answer = gateway.describe_block(reply?, include_events).await?;
-            gateway.origin.yield_thread(Resource::HttpWorker).await;
+            let answer = adapter.describe_block(reply?, include_events).await?;
+            adapter.origin.yield_thread(Resource::HttpWorker).await;
             let fields = format!("event: block\nid: {}", answer.block.header.height);
-            Ok((gateway.memory.count_bytes(encode_event(&fields, &answer))?, session))
+            Ok((adapter.memory.count_bytes(encode_event(&fields, &answer))?, session))
         })
         .await
     }
 }
 
 pub async fn get_block(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     BlockParameters { height, include_entries, include_events }: BlockParameters,
 ) -> Result<BlockAnswer, ApiError> {
     let query = Query::Block { height: Some(Height(height.get())), include_entries };
-    gateway.describe_block(gateway.send_query(query).await?, include_events).await
+    adapter.describe_block(adapter.send_query(query).await?, include_events).await
 }
 
 pub async fn get_latest_block(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     LatestBlockParameters { include_entries, include_events }: LatestBlockParameters,
 ) -> Result<BlockAnswer, ApiError> {
-    let reply = gateway.send_query(Query::Block { height: None, include_entries }).await?;
-    gateway.describe_block(reply, include_events).await
+    let reply = adapter.send_query(Query::Block { height: None, include_entries }).await?;
+    adapter.describe_block(reply, include_events).await
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -151,30 +151,30 @@ pub struct TransactionsAnswer {
 }
 
 pub async fn list_transactions(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     TransactionsParameters { height, first_index }: TransactionsParameters,
 ) -> Result<TransactionsAnswer, ApiError> {
     let query =
         Query::BlockContent { height: Height(height.get()), first_index: Some(first_index) };
-    let BlockContent { certified: block, transactions, .. } = gateway.load_content(query).await?;
-    let configuration_number = gateway.find_proofs(&block)?.len() as u64;
+    let BlockContent { certified: block, transactions, .. } = adapter.load_content(query).await?;
+    let configuration_number = adapter.find_proofs(&block)?.len() as u64;
     Ok(TransactionsAnswer { configuration_number, block, transactions })
 }
 
 pub async fn stream_blocks(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     StreamParameters { first_height, include_entries, include_events }: StreamParameters,
     headers: HeaderMap,
 ) -> Result<Body, ApiError> {
     let last_height = parse_last_event_id(&headers, "a block height")?.map(Height);
     let last_height = last_height.or(first_height.map(|height| Height(height.get() - 1)));
-    let first_height = gateway.resolve_height(last_height).await?.add_blocks(1);
-    let mut session = gateway.open_session().await?;
+    let first_height = adapter.resolve_height(last_height).await?.add_blocks(1);
+    let mut session = adapter.open_session().await?;
     let request = Request::StreamBlocks { request_id: 0, first_height, include_entries };
     session.writer.write_frames(&encode_frame(&request)).await?;
     create_event_body(session, move |session| {
-        let gateway = gateway.clone();
-        async move { gateway.read_block_event(session, include_events).await }
+        let adapter = adapter.clone();
+        async move { adapter.read_block_event(session, include_events).await }
     })
     .await
 }

@@ -11,7 +11,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::NoParameters;
-use crate::Gateway;
+use crate::Adapter;
 use crate::error::ApiError;
 use crate::session::describe_unexpected_response;
 
@@ -25,11 +25,11 @@ pub struct StatusAnswer {
     status: ValidatorStatus,
 }
 
-pub async fn get_status(gateway: Arc<Gateway>, _: NoParameters) -> Result<StatusAnswer, ApiError> {
-    let status = gateway.get_status().await?;
+pub async fn get_status(adapter: Arc<Adapter>, _: NoParameters) -> Result<StatusAnswer, ApiError> {
+    let status = adapter.get_status().await?;
     Ok(StatusAnswer {
-        chain_id: gateway.config.configurations.get_latest().chain_id,
-        chain_name: gateway.config.genesis.chain_name.clone(),
+        chain_id: adapter.config.configurations.get_latest().chain_id,
+        chain_name: adapter.config.genesis.chain_name.clone(),
         is_ready: get_readiness(&status),
         status,
     })
@@ -47,10 +47,10 @@ pub struct HealthAnswer {
 }
 
 pub async fn check_health(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     _: NoParameters,
 ) -> Result<HealthAnswer, ApiError> {
-    let status = gateway.get_status().await?;
+    let status = adapter.get_status().await?;
     let committed_height = status.committed_height;
     // An archive is never current, and serves its history all the same.
     Ok((status.is_serving() || status.validator == ARCHIVE_INDEX)
@@ -66,9 +66,9 @@ pub struct TimeAnswer {
     committed_time_ms: Timestamp,
 }
 
-pub async fn get_time(gateway: Arc<Gateway>, _: NoParameters) -> Result<TimeAnswer, ApiError> {
+pub async fn get_time(adapter: Arc<Adapter>, _: NoParameters) -> Result<TimeAnswer, ApiError> {
     let ValidatorStatus { cluster_time_ms, committed_height, committed_time_ms, .. } =
-        gateway.get_current_status().await?;
+        adapter.get_current_status().await?;
     Ok(TimeAnswer { cluster_time_ms, committed_height, committed_time_ms })
 }
 
@@ -88,10 +88,10 @@ pub struct ConfigurationsAnswer {
 }
 
 pub async fn list_configurations(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     ConfigurationsParameters { after_number }: ConfigurationsParameters,
 ) -> Result<ConfigurationsAnswer, ApiError> {
-    match gateway.send_query(Query::Configurations { after_number }).await? {
+    match adapter.send_query(Query::Configurations { after_number }).await? {
         Reply::Configurations(configurations) => Ok(ConfigurationsAnswer { configurations }),
         _ => Err(describe_unexpected_response()),
     }
@@ -124,13 +124,13 @@ pub struct Validator {
 }
 
 pub async fn list_validators(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     _: NoParameters,
 ) -> Result<ValidatorsAnswer, ApiError> {
-    let Reply::ClockStatus(status) = gateway.send_query(Query::ClockStatus).await? else {
+    let Reply::ClockStatus(status) = adapter.send_query(Query::ClockStatus).await? else {
         return Err(describe_unexpected_response());
     };
-    let (config, context) = (&gateway.config, gateway.config.configurations.get_latest());
+    let (config, context) = (&adapter.config, adapter.config.configurations.get_latest());
     let describe_validator = |ValidatorClockStatus { validator: index, clock, standing }| {
         let name = config.genesis.validators.get(index.to_usize()).map(|entry| entry.name.clone());
         let region = config.regions.iter().find(|(_, members)| members.contains(&index));

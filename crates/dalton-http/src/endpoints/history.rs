@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::NoParameters;
 use super::blocks::BlockAnswer;
-use crate::Gateway;
+use crate::Adapter;
 use crate::error::ApiError;
 use crate::session::describe_unexpected_response;
 
@@ -19,10 +19,10 @@ pub struct ArchivesAnswer {
 }
 
 pub async fn list_archives(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     _: NoParameters,
 ) -> Result<ArchivesAnswer, ApiError> {
-    match gateway.send_query(Query::Archives).await? {
+    match adapter.send_query(Query::Archives).await? {
         Reply::Archives(archives) => Ok(ArchivesAnswer { archives }),
         _ => Err(describe_unexpected_response()),
     }
@@ -43,12 +43,12 @@ pub struct BlockAtAnswer {
 }
 
 pub async fn find_block_at(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     BlockAtParameters { time_ms }: BlockAtParameters,
 ) -> Result<BlockAtAnswer, ApiError> {
-    let Reply::BlockAt { parent, block } = gateway.send_query(Query::BlockAt { time_ms }).await?
+    let Reply::BlockAt { parent, block } = adapter.send_query(Query::BlockAt { time_ms }).await?
     else {
         return Err(describe_unexpected_response());
     };
-    Ok(BlockAtAnswer { parent, block: gateway.describe_block(Reply::Block(block), false).await? })
+    Ok(BlockAtAnswer { parent, block: adapter.describe_block(Reply::Block(block), false).await? })
 }

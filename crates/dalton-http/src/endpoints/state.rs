@@ -7,7 +7,7 @@ use dalton_types::{AuctionId, Height, LoanId, PublicKey, Signature, Timestamp, V
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::Gateway;
+use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 use crate::session::describe_unexpected_response;
 
@@ -21,7 +21,7 @@ pub struct StatementAnswer {
     configuration_number: u64,
 }
 
-impl Gateway {
+impl Adapter {
     pub(super) fn describe_statement(&self, reply: Reply) -> Result<StatementAnswer, ApiError> {
         let Reply::Signed(signed) = reply else { return Err(describe_unexpected_response()) };
         let SignedStatement { statement, signature, configuration_number } = *signed;
@@ -56,10 +56,10 @@ pub struct AccountParameters {
 }
 
 pub async fn get_account(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     AccountParameters { public_key, height }: AccountParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_statement(height, |height| Query::Account { public_key, height }).await
+    adapter.query_statement(height, |height| Query::Account { public_key, height }).await
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -71,17 +71,17 @@ pub struct AuctionParameters {
 }
 
 pub async fn get_summary(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     AuctionParameters { auction_id, height }: AuctionParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_statement(height, |height| Query::Auction { auction_id, height }).await
+    adapter.query_statement(height, |height| Query::Auction { auction_id, height }).await
 }
 
 pub async fn get_auction(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     AuctionParameters { auction_id, height }: AuctionParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_state(StateQuery::SealedAuction(auction_id), height).await
+    adapter.query_state(StateQuery::SealedAuction(auction_id), height).await
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -95,7 +95,7 @@ pub struct AuctionsParameters {
 }
 
 pub async fn list_auctions(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     AuctionsParameters { after_cutoff_ms, after_auction_id, height }: AuctionsParameters,
 ) -> Result<StatementAnswer, ApiError> {
     if after_cutoff_ms.is_some() != after_auction_id.is_some() {
@@ -104,7 +104,7 @@ pub async fn list_auctions(
     }
     let after = after_cutoff_ms.zip(after_auction_id);
     let after = after.map(|(cutoff_ms, auction_id)| AuctionCursor { cutoff_ms, auction_id });
-    gateway.query_state(StateQuery::SealedAuctions { after }, height).await
+    adapter.query_state(StateQuery::SealedAuctions { after }, height).await
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -116,10 +116,10 @@ pub struct LoanParameters {
 }
 
 pub async fn get_loan(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     LoanParameters { loan_id, height }: LoanParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_state(StateQuery::Loan(loan_id), height).await
+    adapter.query_state(StateQuery::Loan(loan_id), height).await
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -134,10 +134,10 @@ pub struct LoansParameters {
 }
 
 pub async fn list_loans(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     LoansParameters { public_key, after, height }: LoansParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_state(StateQuery::Loans { account: public_key, after }, height).await
+    adapter.query_state(StateQuery::Loans { account: public_key, after }, height).await
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -150,17 +150,17 @@ pub struct BidsParameters {
 }
 
 pub async fn list_open_bids(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     BidsParameters { auction_id, bidder, height }: BidsParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_state(StateQuery::OpenBids { auction_id, bidder }, height).await
+    adapter.query_state(StateQuery::OpenBids { auction_id, bidder }, height).await
 }
 
 pub async fn get_profile(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     AccountParameters { public_key, height }: AccountParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_state(StateQuery::AccountProfile(public_key), height).await
+    adapter.query_state(StateQuery::AccountProfile(public_key), height).await
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -171,22 +171,22 @@ pub struct StateParameters {
 }
 
 pub async fn get_money_supply(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     StateParameters { height }: StateParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_state(StateQuery::MoneySupply, height).await
+    adapter.query_state(StateQuery::MoneySupply, height).await
 }
 
 pub async fn list_cutoff_holds(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     StateParameters { height }: StateParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_state(StateQuery::HeldCutoffs, height).await
+    adapter.query_state(StateQuery::HeldCutoffs, height).await
 }
 
 pub async fn get_upgrade_state(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     StateParameters { height }: StateParameters,
 ) -> Result<StatementAnswer, ApiError> {
-    gateway.query_state(StateQuery::Upgrade, height).await
+    adapter.query_state(StateQuery::Upgrade, height).await
 }

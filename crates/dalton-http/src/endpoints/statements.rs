@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::blocks::{KEEPALIVE_INTERVAL, create_event_body, encode_event, parse_last_event_id};
-use crate::Gateway;
+use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 use crate::session::{Session, describe_unexpected_response};
 
@@ -27,7 +27,7 @@ const PAGE_PROOF_BYTES: usize = 4 << 20;
 /// One write of a stream ends with the event that reaches this size.
 const CHUNK_BYTES: usize = 48 << 10;
 
-impl Gateway {
+impl Adapter {
     async fn read_page(
         &self,
         account: PublicKey,
@@ -73,12 +73,12 @@ pub struct EntriesAnswer {
 }
 
 pub async fn list_account_entries(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     EntriesParameters { public_key, start_ms, skipped_count, end_ms }: EntriesParameters,
 ) -> Result<EntriesAnswer, ApiError> {
     let start = StatementCursor { time_ms: start_ms, skipped_count };
     let StatementPage { mut entries, mut next, mut is_last } =
-        gateway.read_page(public_key, start, end_ms, MAX_CERTIFICATES_PER_PAGE).await?;
+        adapter.read_page(public_key, start, end_ms, MAX_CERTIFICATES_PER_PAGE).await?;
     let mut proof_bytes = 0;
     for index in 0..entries.len() {
         if proof_bytes >= PAGE_PROOF_BYTES {
@@ -86,8 +86,8 @@ pub async fn list_account_entries(
             entries.truncate(index);
             break;
         }
-        proof_bytes += get_encoded_size(&gateway.find_proofs(entries[index].get_block())?);
-        gateway.add_configurations(&mut entries[index])?;
+        proof_bytes += get_encoded_size(&adapter.find_proofs(entries[index].get_block())?);
+        adapter.add_configurations(&mut entries[index])?;
     }
     Ok(EntriesAnswer {
         entries,
@@ -105,10 +105,10 @@ pub struct BalanceParameters {
 }
 
 pub async fn get_past_balance(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     BalanceParameters { public_key: account, time_ms }: BalanceParameters,
 ) -> Result<BookedBalance, ApiError> {
-    let reply = gateway.send_query(Query::BookedBalance { account, time_ms }).await?;
+    let reply = adapter.send_query(Query::BookedBalance { account, time_ms }).await?;
     let Reply::BookedBalance(known) = reply else { return Err(describe_unexpected_response()) };
     let (mut balance_cents, sign) =
         (known.balance_cents, if time_ms < known.time_ms { -1 } else { 1 });
@@ -116,7 +116,7 @@ pub async fn get_past_balance(
         (StatementCursor::from(known.time_ms.min(time_ms)), known.time_ms.max(time_ms));
     while start.time_ms < end_ms {
         let page =
-            gateway.read_page(account, start, end_ms, MAX_STATEMENT_ENTRIES_PER_PAGE).await?;
+            adapter.read_page(account, start, end_ms, MAX_STATEMENT_ENTRIES_PER_PAGE).await?;
         let amounts = page.entries.iter().map(|entry| entry.get_item().get_booked_cents(account));
         (balance_cents, start) = (balance_cents + sign * amounts.sum::<i128>(), page.next);
     }
@@ -148,13 +148,13 @@ pub struct LinesAnswer {
 }
 
 pub async fn list_statement_lines(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     LinesParameters { public_key, cursor, end_ms, opening_balance_cents }: LinesParameters,
 ) -> Result<LinesAnswer, ApiError> {
     let opening_balance_cents = match opening_balance_cents {
         None if cursor.skipped_count == 0 => {
             let parameters = BalanceParameters { public_key, time_ms: cursor.time_ms };
-            get_past_balance(gateway.clone(), parameters).await?.balance_cents
+            get_past_balance(adapter.clone(), parameters).await?.balance_cents
         }
         text => text.and_then(|text| text.parse().ok()).ok_or_else(|| {
             ErrorCode::InvalidRequest.with_message(
@@ -164,7 +164,7 @@ pub async fn list_statement_lines(
     };
     let end_ms = end_ms.unwrap_or(Timestamp(u64::MAX));
     let page =
-        gateway.read_page(public_key, cursor, end_ms, MAX_STATEMENT_ENTRIES_PER_PAGE).await?;
+        adapter.read_page(public_key, cursor, end_ms, MAX_STATEMENT_ENTRIES_PER_PAGE).await?;
     let mut balance_cents = opening_balance_cents;
     let create_line = |entry| StatementLine::with_balance(public_key, entry, &mut balance_cents);
     Ok(LinesAnswer {
@@ -199,27 +199,27 @@ struct EntryReader {
 }
 
 pub async fn stream_account(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     AccountStreamParameters { public_key: account, cursor }: AccountStreamParameters,
     headers: HeaderMap,
 ) -> Result<Body, ApiError> {
     let start = match parse_last_event_id(&headers, "a cursor")?.or(cursor) {
         Some(start) => start,
-        None => gateway.get_current_status().await?.committed_time_ms.add_ms(1).into(),
+        None => adapter.get_current_status().await?.committed_time_ms.add_ms(1).into(),
     };
-    let mut session = gateway.open_session().await?;
+    let mut session = adapter.open_session().await?;
     let request = Request::StreamAccount { request_id: 0, account, start, end_ms: None };
     session.writer.write_frames(&encode_frame(&request)).await?;
     let reader = EntryReader { session, account, entries: Default::default(), next: start };
     create_event_body(reader, move |reader| {
-        let gateway = gateway.clone();
-        async move { gateway.run_on_worker(reader.read_events(gateway.clone())).await }
+        let adapter = adapter.clone();
+        async move { adapter.run_on_worker(reader.read_events(adapter.clone())).await }
     })
     .await
 }
 
 impl EntryReader {
-    async fn read_events(mut self, gateway: Arc<Gateway>) -> Result<(Bytes, Self), ApiError> {
+    async fn read_events(mut self, adapter: Arc<Adapter>) -> Result<(Bytes, Self), ApiError> {
         if self.entries.len() == 0 {
             let Ok(reply) = timeout(KEEPALIVE_INTERVAL, self.session.reader.read_reply()).await
             else {
@@ -230,12 +230,12 @@ impl EntryReader {
             };
             (self.entries, self.next) = (page.entries.into_iter(), page.next);
         }
-        gateway.origin.yield_thread(Resource::HttpWorker).await;
+        adapter.origin.yield_thread(Resource::HttpWorker).await;
         let mut events = Vec::new();
         while events.len() < CHUNK_BYTES
             && let Some(mut entry) = self.entries.next()
         {
-            gateway.add_configurations(&mut entry)?;
+            adapter.add_configurations(&mut entry)?;
             let line = StatementLine::new(self.account, &entry);
             let fields = format!("event: entry\nid: {}", line.cursor);
             events.extend(encode_event(&fields, &EntryAnswer { line, entry }));
@@ -243,6 +243,6 @@ impl EntryReader {
         if events.is_empty() {
             events = encode_event(&format!("event: cursor\nid: {}", self.next), &self.next);
         }
-        Ok((gateway.memory.count_bytes(events)?, self))
+        Ok((adapter.memory.count_bytes(events)?, self))
     }
 }

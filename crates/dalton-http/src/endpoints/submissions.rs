@@ -15,7 +15,7 @@ use schemars::JsonSchema;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::Gateway;
+use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 use crate::session::{Session, SessionReader, describe_unexpected_response};
 
@@ -134,9 +134,9 @@ struct Progress {
 
 impl Progress {
     /// Returns the frames that submit the transactions that decode.
-    fn encode_requests(&mut self, gateway: &Gateway, transactions: Vec<HexBytes>) -> Vec<u8> {
-        let (mut frames, host) = (Vec::new(), gateway.config.validator);
-        let context = gateway.config.configurations.get_latest();
+    fn encode_requests(&mut self, adapter: &Adapter, transactions: Vec<HexBytes>) -> Vec<u8> {
+        let (mut frames, host) = (Vec::new(), adapter.config.validator);
+        let context = adapter.config.configurations.get_latest();
         let stake = context.validators.get_entry(host).map(|entry| entry.stake);
         for (index, HexBytes(bytes)) in transactions.into_iter().enumerate() {
             let transaction = decode_submission(&bytes);
@@ -155,7 +155,7 @@ impl Progress {
                 self.indexes.entry(id).or_default().push(index);
                 self.unanswered_count += 1;
             } else {
-                gateway.penalize_request(bytes.len());
+                adapter.penalize_request(bytes.len());
             }
             self.ids.push(*id.as_ref().unwrap_or(&TransactionId::ZERO));
             self.outcomes.push(id.err().map(|refusal| Outcome::Failed { error: refusal.into() }));
@@ -204,7 +204,7 @@ impl Progress {
 
     async fn read_responses(
         &mut self,
-        gateway: &Gateway,
+        adapter: &Adapter,
         reader: &mut SessionReader,
         wait: Duration,
     ) -> Result<(), ApiError> {
@@ -216,7 +216,7 @@ impl Progress {
                 response = reader.read_response() => {
                     self.handle_response(response?).ok_or_else(describe_unexpected_response)?;
                     if self.unanswered_count == 0 {
-                        gateway.end_bid_wait();
+                        adapter.end_bid_wait();
                     }
                 }
                 () = &mut wait_timer, if is_waiting => is_waiting = false,
@@ -227,25 +227,25 @@ impl Progress {
 }
 
 pub async fn submit_transactions(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     SubmitMany { transactions, wait_ms }: SubmitMany,
 ) -> Result<SubmitManyAnswer, ApiError> {
     if wait_ms > MAX_WAIT_MS {
-        gateway.penalize_request(transactions.iter().map(|bytes| 2 * bytes.0.len()).sum());
+        adapter.penalize_request(transactions.iter().map(|bytes| 2 * bytes.0.len()).sum());
         let message = format!("wait_ms is {wait_ms}; the limit is {MAX_WAIT_MS}");
         return Err(ErrorCode::InvalidRequest.with_message(message));
     }
     let mut progress = Progress::default();
-    let frames = progress.encode_requests(&gateway, transactions);
+    let frames = progress.encode_requests(&adapter, transactions);
     let _memory =
-        gateway.origin.reserve_memory(frames.capacity() + progress.ids.len() * OUTCOME_BYTES);
-    let Session { mut reader, mut writer } = gateway.open_session().await?;
+        adapter.origin.reserve_memory(frames.capacity() + progress.ids.len() * OUTCOME_BYTES);
+    let Session { mut reader, mut writer } = adapter.open_session().await?;
     let wait = Duration::from_millis(wait_ms.into());
     // The node stops reading requests while its responses are unread.
     let exchange = async {
         tokio::try_join!(
             writer.write_frames(&frames),
-            progress.read_responses(&gateway, &mut reader, wait)
+            progress.read_responses(&adapter, &mut reader, wait)
         )
     };
     let timeout = wait.max(VERDICT_TIMEOUT);
@@ -256,11 +256,11 @@ pub async fn submit_transactions(
         )),
     };
     if progress.has_bid && progress.unanswered_count > 0 {
-        gateway.config.origins.bid_waits.record_refusal();
+        adapter.config.origins.bid_waits.record_refusal();
     }
     let Progress { outcomes, blocks, .. } = progress;
     let highest_block = blocks.iter().max_by_key(|block| block.header.height);
-    let configurations = highest_block.map(|block| gateway.find_proofs(block)).transpose()?;
+    let configurations = highest_block.map(|block| adapter.find_proofs(block)).transpose()?;
     let complete_outcome =
         |outcome: Option<_>| outcome.unwrap_or_else(|| Outcome::Failed { error: error.clone() });
     let outcomes = outcomes.into_iter().map(complete_outcome).collect();
@@ -268,12 +268,12 @@ pub async fn submit_transactions(
 }
 
 pub async fn submit_transaction(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     SubmitOne { transaction, wait_ms }: SubmitOne,
 ) -> Result<SubmitOneAnswer, ApiError> {
     let request = SubmitMany { transactions: vec![transaction], wait_ms };
     let SubmitManyAnswer { configurations, blocks, mut outcomes } =
-        submit_transactions(gateway, request).await?;
+        submit_transactions(adapter, request).await?;
     match outcomes.remove(0) {
         Outcome::Committed { block_index, inclusion } => {
             let (id, block) = (inclusion.entry.id, blocks[block_index as usize].clone());

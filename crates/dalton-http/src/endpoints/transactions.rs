@@ -10,7 +10,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::state::StatementAnswer;
-use crate::Gateway;
+use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 
 #[derive(Deserialize, JsonSchema)]
@@ -36,7 +36,7 @@ pub enum TransactionAnswer {
     },
 }
 
-impl Gateway {
+impl Adapter {
     /// Returns the proofs from genesis to the configuration that certifies `block`.
     pub(super) fn find_proofs(
         &self,
@@ -49,20 +49,20 @@ impl Gateway {
 }
 
 pub async fn get_transaction(
-    gateway: Arc<Gateway>,
+    adapter: Arc<Adapter>,
     TransactionParameters { id }: TransactionParameters,
 ) -> Result<TransactionAnswer, ApiError> {
-    Ok(match gateway.send_query(Query::Transaction(id)).await? {
+    Ok(match adapter.send_query(Query::Transaction(id)).await? {
         Reply::Committed(committed) => {
             let CommittedTransaction { mut certificate, transaction } = *committed;
-            certificate.configurations = gateway.find_proofs(&certificate.block)?;
+            certificate.configurations = adapter.find_proofs(&certificate.block)?;
             TransactionAnswer::Committed { certificate, transaction }
         }
         Reply::Pending => TransactionAnswer::Pending,
         reply => TransactionAnswer::Expired {
             message: "no block holds this exact id, and none ever will; a mistyped id gives the \
                       same answer",
-            statement: gateway.describe_statement(reply)?,
+            statement: adapter.describe_statement(reply)?,
         },
     })
 }

@@ -9,6 +9,10 @@ use std::time::{Duration, Instant};
 
 use dalton_admission::{INPUT_SAMPLE_INTERVAL, InputMonitor, Origin, Origins, QueueItem};
 use dalton_client_protocol::RequestId;
+use dalton_node_runtime::{
+    Mailbox, NodeError, Poll, ThreadGroup, ThreadPriority, describe_system_error,
+};
+use dalton_node_server::ConnectionId;
 use dalton_types::{Application, ChainContext, Height, Refusal, Transaction, TransactionId};
 use dalton_validator::Validator;
 use parking_lot::Mutex;
@@ -17,11 +21,7 @@ use tokio::sync::mpsc;
 use self::queue::Queue;
 pub use self::queue::VerifiedQueue;
 use self::verifier::Verifier;
-use crate::NodeError;
-use crate::error::describe_system_error;
 use crate::inbox::Inbox;
-use crate::mailbox::{Mailbox, Poll};
-use crate::threads::{ThreadGroup, ThreadPriority};
 
 /// The bounds on the time between groups, unless one is full or holds a bid. Larger groups need
 /// fewer wake-ups and less time per signature; see `journal/cpu-per-transaction.md`.
@@ -30,8 +30,6 @@ const MAX_GROUP_INTERVAL: Duration = Duration::from_millis(16);
 /// For this long before a cutoff, no other transaction is verified while a bid waits. A bid that is
 /// refused earlier has time to be sent again.
 const STRICT_BID_PRIORITY_MS: u64 = 2000;
-
-pub type ConnectionId = u64;
 
 /// Identifies a submission.
 #[derive(Clone, Copy)]

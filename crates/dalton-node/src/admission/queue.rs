@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use dalton_admission::{FairQueue, QueueItem};
+use dalton_node_runtime::Poll;
 
 use super::{MIN_GROUP_INTERVAL, Submission};
-use crate::mailbox::Poll;
 
 const BIDS: usize = 0;
 const ORDINARY: usize = 1;

@@ -1,13 +1,14 @@
 use std::collections::VecDeque;
 
 use dalton_admission::Origins;
+use dalton_node_runtime::Poll;
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 use dalton_types::{AuctionId, Operation, Signature};
 
 use super::queue::{MAX_GROUP_COST, MAX_VERIFIED_BYTES};
-use super::*;
-use crate::mailbox::Poll;
 use crate::verification::tests::RecordingScheme;
+
+use super::*;
 
 /// The admission thread's state, at a constant time.
 struct Fixture {

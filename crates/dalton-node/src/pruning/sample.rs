@@ -17,6 +17,8 @@ use std::time::Duration;
 use dalton_client::tls::ClientTls;
 use dalton_client::{Endpoint, NodeConnection};
 use dalton_client_protocol::{Query, Reply};
+use dalton_node_runtime::{LogThrottle, StopSignal, build_runtime};
+use dalton_node_setup::NodeConfig;
 use dalton_storage::{BlockReader, StorageError};
 use dalton_types::{ArchiveEntry, BlockHeader, Height, PublicKey, Transaction};
 use dalton_validator::Identity;
@@ -24,10 +26,6 @@ use futures_util::future::{join_all, try_join, try_join_all};
 use rand::seq::IteratorRandom;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, timeout};
-
-use crate::NodeConfig;
-use crate::threads::{StopSignal, build_runtime};
-use crate::throttle::LogThrottle;
 
 const SAMPLE_BLOCK_COUNT: usize = 8;
 /// It bounds the blocks that a validator reads from its own disk for one sample.
@@ -302,7 +300,8 @@ mod tests {
                 header: block.record.header.clone(),
                 transaction: Some(transaction),
             };
-            let reply = Reply::Committed(crate::server::create_committed_transaction(&block, 0));
+            let reply =
+                Reply::Committed(dalton_node_server::create_committed_transaction(&block, 0));
             assert_eq!(sampled.check_reply(reply).is_ok(), is_accepted);
         }
     }

@@ -13,18 +13,18 @@ use dalton_client_protocol::{
     Clearance, MAX_STATEMENT_ENTRIES_PER_PAGE, PageBuilder, QueryError, Reply,
     STREAM_HEARTBEAT_INTERVAL, StatementCursor, StatementPage,
 };
+use dalton_node_server::{Connection, ConnectionId, StreamSender};
 use dalton_types::{CommittedBlock, PublicKey, Timestamp};
 use futures_util::FutureExt;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
+use super::Server;
 use super::account_index::AccountIndex;
 use super::blocks::DiskLane;
 use super::queries::read_clearance;
 use super::subscriptions::Subscriptions;
-use super::{Connection, Server, StreamSender};
-use crate::admission::ConnectionId;
 
 /// A page of stored blocks ends with the block at which this time is up.
 const PAGE_DURATION: Duration = Duration::from_millis(200);

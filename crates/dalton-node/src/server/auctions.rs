@@ -9,11 +9,11 @@ use dalton_client_protocol::{
     select_transaction_page,
 };
 use dalton_ledger::{HeightUnavailable, Ledger};
+use dalton_node_server::Connection;
 use dalton_types::{AuctionId, Height, PublicKey, SealedAuction};
 
 use super::Server;
 use super::blocks::DiskLane;
-use super::connection::Connection;
 
 impl Server {
     pub(super) async fn answer_state_query(

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use dalton_admission::{Origin, Resource};
 use dalton_client_protocol::{Block, QueryError, Reply};
+use dalton_node_runtime::LogThrottle;
 use dalton_storage::{BlockReader, StorageError, TransactionLookup};
 use dalton_types::{BlockContent, BlockHeader, CommittedBlock, Height, Timestamp, TransactionId};
 use parking_lot::Mutex;
@@ -14,7 +15,6 @@ use tokio::task::JoinSet;
 
 use crate::admission::Allowance;
 use crate::recent_blocks::RecentBlocks;
-use crate::throttle::LogThrottle;
 
 pub const DISK_THREAD_COUNT: usize = 5;
 /// A query that waits longer for a disk thread fails as overloaded.

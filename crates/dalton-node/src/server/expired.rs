@@ -8,8 +8,8 @@ use std::collections::HashSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use dalton_admission::Reservation;
-use dalton_client_protocol::{QueryError, RequestId};
+use dalton_client_protocol::QueryError;
+use dalton_node_server::{Connection, ExpiredSubmission, ProofSource};
 use dalton_storage::TransactionLookup;
 use dalton_types::{Refusal, TransactionId};
 use foldhash::HashMap;
@@ -17,7 +17,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Server;
 use super::blocks::DiskLane;
-use super::connection::{Connection, ProofSource};
 use crate::admission::SubmissionContext;
 
 /// The expiries of one search lie in one such interval, which bounds the blocks that it reads.
@@ -26,22 +25,6 @@ const EXPIRY_INTERVAL_MS: u64 = 10_000;
 const MAX_SEARCH_ID_COUNT: usize = 1 << 14;
 /// Over twice the longest block interval, and below the HTTP port's timeout for a verdict.
 pub const EXPIRY_BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
-
-pub struct ExpiredSubmission {
-    request_id: RequestId,
-    transaction_id: TransactionId,
-    /// Sent only if no block holds the transaction.
-    refusal: Refusal,
-    /// The end of the wait for a block that reaches the expiry. `None` if the ledger has reached it.
-    block_deadline: Option<Instant>,
-    _reservation: Reservation,
-}
-
-impl ExpiredSubmission {
-    fn get_expiry_ms(&self) -> u64 {
-        self.transaction_id.get_expiry_ms().0
-    }
-}
 
 impl Server {
     pub(super) fn queue_expired_submission(

@@ -3,16 +3,14 @@
 //! All connections share one thread, so its state needs no locks. Signature verification, ledger
 //! reads and disk reads happen on other threads, behind bounded queues.
 
-mod access;
 mod account_index;
 mod account_streams;
 mod auctions;
 mod blocks;
-mod connection;
 mod data;
 mod expired;
-mod listener;
 mod queries;
+mod service;
 mod submissions;
 mod subscriptions;
 
@@ -22,28 +20,25 @@ use std::time::{Duration, Instant};
 
 use dalton_admission::{Listener, Origins, Slots};
 use dalton_client::SharedConfigurations;
-use dalton_http::GatewayRequests;
+use dalton_http::AdapterRequests;
+use dalton_node_runtime::{
+    NodeError, ThreadGroup, ThreadPriority, build_runtime, describe_system_error,
+    lower_thread_priority,
+};
+use dalton_node_server::{AccessConfig, Connection, ConnectionId, Connections, Service};
+use dalton_node_setup::Limits;
 use dalton_storage::BlockReader;
 use dalton_validator::Identity;
-
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{LocalSet, spawn_local};
 
-pub use self::access::{AccessConfig, ReadAccess, StreamSender};
-use self::account_streams::AccountStreams;
-use self::blocks::Blocks;
-pub use self::connection::{Connection, Connections};
-pub use self::data::DataSender;
-pub use self::listener::Service;
-pub use self::queries::{create_committed_transaction, list_configurations};
-use self::submissions::Submissions;
-use crate::admission::{Admission, AdmissionResult, Allowance, ConnectionId, SubmissionContext};
-use crate::error::describe_system_error;
+use crate::admission::{Admission, AdmissionResult, Allowance, SubmissionContext};
 use crate::inbox::Inbox;
 use crate::recent_blocks::RecentBlocks;
-use crate::threads::{ThreadGroup, ThreadPriority, build_runtime, lower_thread_priority};
 
-use crate::{Limits, NodeError};
+use self::account_streams::AccountStreams;
+use self::blocks::Blocks;
+use self::submissions::Submissions;
 
 /// The server's interfaces to the rest of the node.
 pub struct Backend {
@@ -74,7 +69,7 @@ struct Server {
 pub fn start_server(
     threads: &mut ThreadGroup,
     listener: TcpListener,
-    gateway_requests: GatewayRequests,
+    adapter_requests: AdapterRequests,
     backend: Backend,
     admission_results: mpsc::UnboundedReceiver<(SubmissionContext, AdmissionResult)>,
 ) -> Result<(), NodeError> {
@@ -99,7 +94,7 @@ pub fn start_server(
             let listener =
                 Listener::new(listener, server.backend.origins.clone(), max_connections)?;
             spawn_local(server.clone().accept_connections(listener, max_connections));
-            spawn_local(server.clone().serve_gateway(gateway_requests));
+            spawn_local(server.clone().serve_adapter(adapter_requests));
             spawn_local(server.clone().certify_new_blocks());
             spawn_local(server.clone().certify_resubmissions());
             spawn_local(server.clone().publish_account_entries());

@@ -6,20 +6,18 @@
 use std::time::Duration;
 
 use dalton_client_protocol::{
-    Clearance, CommittedTransaction, MAX_PROOFS_PER_REPLY, Query, QueryError, Reader, Reply,
-    SignedStatement, Statement,
+    Clearance, Query, QueryError, Reader, Reply, SignedStatement, Statement,
 };
 use dalton_ledger::{HeightUnavailable, Ledger};
-use dalton_types::{
-    Application, CommittedBlock, Height, ReplicationStatus, TransactionCertificate, TransactionId,
-    ValidatorStatus,
+use dalton_node_server::{
+    Connection, StreamSender, create_committed_transaction, list_configurations,
 };
+use dalton_types::{Application, Height, ReplicationStatus, TransactionId, ValidatorStatus};
 use dalton_validator::Validator;
 use tokio::time::timeout;
 
+use super::Server;
 use super::blocks::DiskLane;
-use super::connection::{Connection, certify_header};
-use super::{Server, StreamSender};
 use crate::health::get_replication_status;
 
 /// The limit over all connections. Each stream costs an encoding of every block.
@@ -318,21 +316,4 @@ pub(super) fn read_clearance(ledger: &Ledger, Reader { account, key }: Reader) -
 
 fn check_current(status: &ValidatorStatus) -> Result<(), QueryError> {
     status.is_current.then_some(()).ok_or(QueryError::Unavailable)
-}
-
-pub fn list_configurations(chain: &dalton_types::ConfigurationChain, after_number: u64) -> Reply {
-    let proofs = chain.get_proofs().get(after_number as usize..).unwrap_or_default();
-    Reply::Configurations(proofs.iter().take(MAX_PROOFS_PER_REPLY).cloned().collect())
-}
-
-/// `index` must be a position in `block`.
-pub fn create_committed_transaction(
-    block: &CommittedBlock,
-    index: u32,
-) -> Box<CommittedTransaction> {
-    let transaction = block.iter_positioned_transactions().nth(index as usize).cloned();
-    let (transaction, inclusion) =
-        transaction.zip(block.body.prove_entry(index)).expect("the block has this index");
-    let certificate = TransactionCertificate::new(certify_header(block).into(), inclusion);
-    Box::new(CommittedTransaction { certificate, transaction })
 }

@@ -13,6 +13,7 @@ use std::time::Instant;
 
 use dalton_admission::{Penalty, RequestGuard, Reservation, SharedBudget, Usage};
 use dalton_client_protocol::{MAX_AWAITED_TRANSACTIONS, RequestId, Response, decode_submission};
+use dalton_node_server::{Connection, ProofSource};
 use dalton_types::{CommittedBlock, Height, Refusal, Timestamp, Transaction, TransactionId};
 use foldhash::HashMap;
 use tokio::sync::{Notify, mpsc};
@@ -20,7 +21,6 @@ use tokio::task::{unconstrained, yield_now};
 
 use super::Server;
 use super::blocks::DiskLane;
-use super::connection::{Connection, ProofSource};
 use super::expired::EXPIRY_BLOCK_TIMEOUT;
 use crate::admission::{AdmissionResult, Submission, SubmissionContext};
 

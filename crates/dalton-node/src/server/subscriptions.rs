@@ -9,11 +9,10 @@ use dalton_admission::Slots;
 use dalton_client_protocol::{
     MAX_STATEMENT_ENTRIES_PER_PAGE, PageBuilder, StatementPage, iter_block_items,
 };
+use dalton_node_server::ConnectionId;
 use dalton_types::{CommittedBlock, PublicKey};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
-
-use crate::admission::ConnectionId;
 
 /// Bounds the encodings of one entry.
 const MAX_STREAMS_PER_ACCOUNT: usize = 64;

@@ -12,8 +12,8 @@ use std::time::Duration;
 use dalton_client::{Outcome, files};
 use dalton_consensus::Message;
 use dalton_ledger::Ledger;
-use dalton_node::chain_recovery::*;
 use dalton_node::{Node, NodeError, NodeOptions};
+use dalton_node_recovery::*;
 use dalton_types::*;
 use dalton_validator::{Action, Event, PeerMessage, StateMachine};
 

@@ -223,7 +223,7 @@ async fn a_bid_that_is_unread_at_its_cutoff_flags_it() {
             socket.write_all(request.as_bytes()).await.unwrap();
             socket
         };
-        // The gateway reads at most 256 large bodies of one address, and these never arrive.
+        // The adapter reads at most 256 large bodies of one address, and these never arrive.
         let mut sockets = Vec::new();
         for _ in 0..256 {
             let mut socket = send_request(1 << 20, "").await;

@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use dalton_client::Endpoint;
 use dalton_client::tls::ClientTls;
-use dalton_node::{ArchiveConfig, Severity, TlsConfig, diagnose_archive, diagnose_node};
+use dalton_node::{Severity, TlsConfig, diagnose_node};
+use dalton_node_archive::{ArchiveConfig, diagnose_archive};
 use dalton_types::ValidatorIndex;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,

@@ -5,7 +5,10 @@ use std::path::{Path, PathBuf, absolute};
 use anyhow::{Context, Result, bail};
 use dalton_archive::StoreLocation;
 use dalton_client::{Client, files};
-use dalton_node::{ArchiveConfig, ArchiveNode, NodeError, ReleaseStore, RestoredRange, Successor};
+use dalton_node::NodeError;
+use dalton_node_archive::{ArchiveConfig, ArchiveNode};
+use dalton_node_recovery::RestoredRange;
+use dalton_node_runtime::Successor;
 use dalton_types::{ArchiveConfirmation, Signer, find_archived_height};
 use serde_json::json;
 
@@ -98,23 +101,23 @@ impl Command {
         match self {
             Self::Init(arguments) => arguments.run(),
             Self::Start { config } => {
-                run_daemon(output, &ReleaseStore::for_archive(&config)?, || {
+                run_daemon(output, &ArchiveConfig::locate_releases(&config)?, || {
                     ArchiveNode::start(&ArchiveConfig::load(&config)?, None)?.run_until_signal()
                 })?;
                 Ok(Report::new("The archive node has stopped.", json!({ "status": "stopped" })))
             }
             Self::Doctor { config, tls } => block_on(async {
-                ReleaseStore::for_archive(&config)?.execute_node_release()?;
+                ArchiveConfig::locate_releases(&config)?.execute_node_release()?;
                 let config = ArchiveConfig::load(&config)?;
-                let findings = dalton_node::diagnose_archive(&config, tls.load_roots()?).await?;
+                let findings =
+                    dalton_node_archive::diagnose_archive(&config, tls.load_roots()?).await?;
                 Ok(report_findings(&findings))
             }),
-            Self::Stage(arguments) => {
-                arguments.stage_release("archive", &ReleaseStore::for_archive(&arguments.config)?)
-            }
+            Self::Stage(arguments) => arguments
+                .stage_release("archive", &ArchiveConfig::locate_releases(&arguments.config)?),
             Self::CheckData { config } => block_on(async {
                 let config = ArchiveConfig::load(&config)?;
-                Ok(report_data_check(dalton_node::check_archive_data(&config).await?))
+                Ok(report_data_check(dalton_node_archive::check_archive_data(&config).await?))
             }),
             Self::Status(connection) => {
                 block_on(async { describe_archives(&connection.create_client()?).await })
@@ -122,12 +125,16 @@ impl Command {
             Self::Restore { config, store, discard_unstored_updates } => block_on(async {
                 let node_config = load_config_in_node_release(&config)?;
                 let store = StoreLocation::from(store).open_store(Path::new(""))?;
-                match dalton_node::restore_validator(&node_config, store, discard_unstored_updates)
-                    .await
+                match dalton_node_recovery::restore_validator(
+                    &node_config,
+                    store,
+                    discard_unstored_updates,
+                )
+                .await
                 {
                     // On a new disk, only the store's proofs show that the staged release is current.
                     Err(error @ NodeError::ReleaseRequired { .. }) => {
-                        let releases = ReleaseStore::for_validator(&config)?;
+                        let releases = dalton_node::NodeConfig::locate_releases(&config)?;
                         let successor = releases.run_release(|| Err(error))?;
                         successor.map(Successor::replace_process).transpose()?;
                         bail!("a signal has interrupted the switch to the staged release")

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use dalton_archive::StoreLocation;
 use dalton_client::files;
 use dalton_node::NodeConfig;
-use dalton_node::chain_recovery::{
+use dalton_node_recovery::{
     CheckedRecovery, RecoveryApproval, RecoveryEvidence, RecoveryFile, RecoveryPlan,
     RecoveryProposal, export_report, install_recovery, propose_recovery,
 };

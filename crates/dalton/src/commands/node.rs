@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use dalton_client::tls::ClientTls;
 use dalton_client::{files, probe_endpoint};
-use dalton_node::{Finding, NodeConfig, NodeError, PeerConfig, ReleaseStore, Severity, Successor};
+use dalton_node::{Finding, NodeConfig, NodeError, PeerConfig, Severity};
+use dalton_node_runtime::{ReleaseStore, Successor};
 use dalton_types::{Genesis, Height, Signer};
 use serde_json::json;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -126,7 +127,7 @@ impl Command {
             Self::Start { config } => start_node(&config, output),
             Self::Doctor { config, tls } => diagnose_node(&config, tls.load_roots()?),
             Self::Stage(arguments) => {
-                arguments.stage_release("node", &ReleaseStore::for_validator(&arguments.config)?)
+                arguments.stage_release("node", &NodeConfig::locate_releases(&arguments.config)?)
             }
             Self::CheckData { config } => Ok(report_data_check(dalton_node::check_validator_data(
                 &NodeConfig::load(&config)?,
@@ -258,7 +259,7 @@ fn create_peer(genesis: &Genesis, peer: &files::Endpoint) -> Result<PeerConfig> 
 
 /// Does not return if the validator runs another release, which then executes this command.
 pub fn load_config_in_node_release(config_file: &Path) -> Result<NodeConfig> {
-    ReleaseStore::for_validator(config_file)?.execute_node_release()?;
+    NodeConfig::locate_releases(config_file)?.execute_node_release()?;
     Ok(NodeConfig::load(config_file)?)
 }
 
@@ -299,7 +300,7 @@ pub fn run_daemon(
     run_node: impl FnOnce() -> Result<(), NodeError>,
 ) -> Result<()> {
     const OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
-    dalton_node::configure_daemon_signals()?;
+    dalton_node_runtime::configure_daemon_signals()?;
     // It starts first, because the process may have reached its thread limit by the end.
     let (status_sender, status_receiver) = std::sync::mpsc::channel();
     let exit_after_timeout = move || {
@@ -344,7 +345,7 @@ fn prepare_daemon(output: Output) -> Result<WorkerGuard> {
 }
 
 fn start_node(config_file: &Path, output: Output) -> Result<Report> {
-    let releases = ReleaseStore::for_validator(config_file)?;
+    let releases = NodeConfig::locate_releases(config_file)?;
     run_daemon(output, &releases, || dalton_node::run_node(&NodeConfig::load(config_file)?))?;
     Ok(Report::new("The validator has stopped.", json!({ "status": "stopped" })))
 }

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use dalton_node::{DataCheck, ReleaseStore, get_running_release};
+use dalton_node_runtime::{DataCheck, ReleaseStore, get_running_release};
 use serde_json::{Value, json};
 
 use crate::input::time::parse_timeout;

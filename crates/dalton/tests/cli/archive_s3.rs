@@ -9,7 +9,7 @@ use std::time::Duration;
 use dalton_archive::StoreLocation;
 use dalton_client::protocol::ArchiveStatus;
 use dalton_client::{Client, ClientConfig, files};
-use dalton_node::ArchiveConfig;
+use dalton_node_archive::ArchiveConfig;
 use dalton_testnet::{Testnet, query_statuses};
 use dalton_types::{Height, ValidatorStatus, find_archived_height};
 use futures_util::TryStreamExt;

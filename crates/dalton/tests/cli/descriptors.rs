@@ -2,7 +2,8 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use dalton_client::{Client, ClientConfig, files};
-use dalton_node::{ArchiveConfig, NodeConfig};
+use dalton_node::NodeConfig;
+use dalton_node_archive::ArchiveConfig;
 use dalton_testnet::Launcher;
 use dalton_types::ValidatorIndex;
 

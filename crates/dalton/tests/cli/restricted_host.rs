@@ -4,7 +4,8 @@ use std::io::Write;
 use std::net::{Ipv6Addr, SocketAddr, TcpStream};
 
 use dalton_client::{Client, files};
-use dalton_node::{ArchiveConfig, NodeConfig};
+use dalton_node::NodeConfig;
+use dalton_node_archive::ArchiveConfig;
 use dalton_testnet::{Launcher, Testnet, TestnetSpec};
 use dalton_types::{Height, ValidatorIndex};
 use rustix::process::{Signal, kill_process};

@@ -225,7 +225,7 @@ async fn the_doctor_finds_the_validators_by_the_proofs_in_the_store() {
     let old_address = fixture.get_spare_address(0).to_string();
     config.endpoints.iter_mut().for_each(|endpoint| endpoint.address = old_address.clone());
     wait_until(async || {
-        let findings = dalton_node::diagnose_archive(&config, None).await.unwrap();
+        let findings = dalton_node_archive::diagnose_archive(&config, None).await.unwrap();
         findings[0].severity == dalton_node::Severity::Ok
     })
     .await;

@@ -23,7 +23,8 @@ use dalton_client::protocol::{
 };
 use dalton_client::tls::ServerTls;
 use dalton_client::{Client, ClientConfig, DataStreamError, LookupError, TransactionState, files};
-use dalton_node::{ArchiveConfig, ArchiveNode, restore_validator};
+use dalton_node_archive::{ArchiveConfig, ArchiveNode};
+use dalton_node_recovery::restore_validator;
 use dalton_types::testing::derive_key;
 use dalton_types::{
     ConfigurationChange, ConfigurationUpdate, Height, Operation, PrivateKey, Signer, Timestamp,

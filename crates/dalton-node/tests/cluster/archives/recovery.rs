@@ -2,7 +2,7 @@
 
 mod random;
 
-use dalton_node::chain_recovery::{RecoveryError, propose_recovery};
+use dalton_node_recovery::{RecoveryError, propose_recovery};
 use dalton_types::{CommitProof, CommittedBlock, Digest, Phase, ValidatorIndex, View};
 
 use super::*;

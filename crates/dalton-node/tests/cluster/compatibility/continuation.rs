@@ -4,7 +4,7 @@ use dalton_client::approvals::OperationFile;
 use dalton_client::protocol::{ARCHIVE_INDEX, Hello};
 use dalton_client::tls::ServerTls;
 use dalton_client::{Bid, Client, ClientConfig, seal_bids};
-use dalton_node::ArchiveNode;
+use dalton_node_archive::ArchiveNode;
 use dalton_types::testing::create_auction_terms;
 use dalton_types::{
     AuctionId, AuctionResult, BidContent, LoanId, LoanStatus, Operation, OperatorControls, Roles,

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use dalton_client::protocol::{Audience, ReadToken};
 use dalton_client::{Client, ClientConfig, Endpoint, NodeConnection, files};
-use dalton_node::{ArchiveConfig, NodeConfig};
+use dalton_node::NodeConfig;
+use dalton_node_archive::ArchiveConfig;
 use dalton_testnet::{Launcher, Testnet};
 use dalton_types::{
     AuctionId, ChainContext, Height, LoanId, PublicKey, Signer, Timestamp, Transaction,

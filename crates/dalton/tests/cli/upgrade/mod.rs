@@ -258,7 +258,7 @@ fn known_issue_a_staged_release_that_all_install_on_a_halted_chain_runs_itself()
     fixture.testnet.stop_all().unwrap();
     let script = "#!/bin/sh\necho the kept binary aborts >&2\nexit 134\n";
     let digest = dalton_types::Digest::hash_bulk(script.as_bytes());
-    let name = format!("{}-{digest}", dalton_node::get_running_release());
+    let name = format!("{}-{digest}", dalton_node_runtime::get_running_release());
     for index in 0..4 {
         let directory = format!("testnet/validator-{index}/data/releases");
         let directory = fixture.workspace.get_path(&directory);

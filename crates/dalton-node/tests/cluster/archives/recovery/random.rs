@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dalton_archive::ArchiveWriter;
 use dalton_client::{Bid, SharedConfigurations, seal_bids};
-use dalton_node::chain_recovery::RecoveryEvidence;
+use dalton_node_recovery::RecoveryEvidence;
 use dalton_types::testing::create_auction_terms;
 use dalton_types::{AuctionId, BidContent, BlockEntry, BlockHeader};
 use rand::prelude::*;
