@@ -1,15 +1,13 @@
 //! The validator set and parameters, and their changes.
 
-use std::io::{self, Read, Write};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::validator_set::is_valid_address;
 use crate::{
-    Capacity, ChainContext, Digest, Domain, MAX_TRANSACTION_BYTES, PublicKey, QuorumError, Release,
-    Signable, Signature, Stake, ValidatorAddresses, ValidatorEntry, ValidatorIndex, ValidatorSet,
-    ValidatorSetError,
+    Capacity, ChainContext, Digest, Domain, MAX_TRANSACTION_BYTES, ParameterExtension, PublicKey,
+    QuorumError, Release, Signable, Signature, Stake, ValidatorAddresses, ValidatorEntry,
+    ValidatorIndex, ValidatorSet, ValidatorSetError,
 };
 
 pub const MAX_CHANGES_PER_UPDATE: usize = 16;
@@ -43,6 +41,9 @@ pub struct Parameters {
     /// The oldest release that may follow the chain. `None` until the first scheduled upgrade.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub release: Option<Release>,
+    /// `None` in encoding version 1, which has the other fields.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extension: Option<ParameterExtension>,
 }
 
 /// Its presence lets operators freeze accounts, change roles and halt the market.
@@ -62,82 +63,6 @@ impl Default for OperatorControls {
     }
 }
 
-/// Precedes a capacity. Parameters without one start with `block_interval_ms`, as released.
-const CAPACITY_TAG: u64 = u64::MAX;
-/// Precedes a nonempty list of recovery leaders, which precedes the capacity.
-const RECOVERY_LEADERS_TAG: u64 = u64::MAX - 1;
-/// Precedes the operator controls, which precede the recovery leaders.
-const OPERATOR_CONTROLS_TAG: u64 = u64::MAX - 2;
-/// Precedes the release, which precedes all other fields.
-const RELEASE_TAG: u64 = u64::MAX - 3;
-
-impl BorshSerialize for Parameters {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self {
-            block_interval_ms,
-            batch_quota_bytes,
-            snapshot_interval_blocks,
-            capacity,
-            recovery_leaders,
-            operator_controls,
-            release,
-        } = self;
-        if let Some(release) = release {
-            BorshSerialize::serialize(&(RELEASE_TAG, release), writer)?;
-        }
-        if let Some(controls) = operator_controls {
-            BorshSerialize::serialize(&(OPERATOR_CONTROLS_TAG, controls), writer)?;
-        }
-        if !recovery_leaders.is_empty() {
-            BorshSerialize::serialize(&(RECOVERY_LEADERS_TAG, recovery_leaders), writer)?;
-        }
-        if let Some(capacity) = capacity {
-            BorshSerialize::serialize(&(CAPACITY_TAG, capacity), writer)?;
-        }
-        let released_fields = (block_interval_ms, batch_quota_bytes, snapshot_interval_blocks);
-        BorshSerialize::serialize(&released_fields, writer)
-    }
-}
-
-impl BorshDeserialize for Parameters {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (mut recovery_leaders, mut tag) = (Vec::new(), u64::deserialize_reader(reader)?);
-        let (mut release, mut operator_controls) = (None, None);
-        if tag == RELEASE_TAG {
-            release = Some(Release::deserialize_reader(reader)?);
-            tag = u64::deserialize_reader(reader)?;
-        }
-        if tag == OPERATOR_CONTROLS_TAG {
-            operator_controls = Some(OperatorControls::deserialize_reader(reader)?);
-            tag = u64::deserialize_reader(reader)?;
-        }
-        if tag == RECOVERY_LEADERS_TAG {
-            (recovery_leaders, tag) = BorshDeserialize::deserialize_reader(reader)?;
-            if recovery_leaders.is_empty() {
-                let message = "an empty list of recovery_leaders must be omitted";
-                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-            }
-        }
-        let (capacity, block_interval_ms) = match tag {
-            CAPACITY_TAG => {
-                (Some(Capacity::deserialize_reader(reader)?), u64::deserialize_reader(reader)?)
-            }
-            block_interval_ms => (None, block_interval_ms),
-        };
-        let (batch_quota_bytes, snapshot_interval_blocks) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self {
-            block_interval_ms,
-            batch_quota_bytes,
-            snapshot_interval_blocks,
-            capacity,
-            recovery_leaders,
-            operator_controls,
-            release,
-        })
-    }
-}
-
 impl Parameters {
     /// Returns the defaults for a set of `validator_count` validators.
     pub fn new(validator_count: usize) -> Self {
@@ -150,6 +75,7 @@ impl Parameters {
             recovery_leaders: Vec::new(),
             operator_controls: None,
             release: None,
+            extension: None,
         }
     }
 

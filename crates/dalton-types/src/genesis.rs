@@ -63,6 +63,8 @@ pub struct AccountTableId {
 pub enum GenesisError {
     #[error("genesis version is {0}, but this release reads version {GENESIS_VERSION}")]
     UnsupportedVersion(u8),
+    #[error("the genesis parameters have encoding version {0}, but this release reads version 1")]
+    UnsupportedParameters(u8),
     #[error(transparent)]
     InvalidConfiguration(#[from] ConfigurationError),
     #[error("account {0} is listed more than once")]
@@ -83,6 +85,9 @@ impl Genesis {
         const YEAR_2200_MS: u64 = 7_258_118_400_000;
         if self.version != GENESIS_VERSION {
             return Err(GenesisError::UnsupportedVersion(self.version));
+        }
+        if let Some(extension) = &self.parameters.extension {
+            return Err(GenesisError::UnsupportedParameters(extension.version));
         }
         check_range("time_ms", self.time_ms.0, 0, YEAR_2200_MS)?;
         self.check_accounts()?;

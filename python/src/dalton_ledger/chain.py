@@ -33,6 +33,14 @@ class OperatorControls:
 
 
 @dataclass(frozen=True)
+class ParameterExtension:
+    """The encoded parameters that a later release has added."""
+
+    version: U8
+    fields: bytes
+
+
+@dataclass(frozen=True)
 class Parameters:
     block_interval_ms: U64
     batch_quota_bytes: U32
@@ -41,6 +49,7 @@ class Parameters:
     recovery_leaders: tuple[U16, ...] = ()
     operator_controls: OperatorControls | None = None
     release: str | None = None
+    extension: ParameterExtension | None = None
 
 
 @dataclass(frozen=True)

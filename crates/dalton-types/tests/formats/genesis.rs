@@ -66,3 +66,26 @@ fn a_removed_validator_is_no_recovery_leader() {
     let error = apply_change(&context, change).unwrap_err();
     assert_eq!(error, ConfigurationError::UnknownRecoveryLeader(index));
 }
+
+#[test]
+fn parameters_of_a_later_encoding_version_keep_their_bytes_but_start_no_chain() {
+    let mut genesis = create_chain().genesis;
+    genesis.parameters.release = Some("0.8.0".parse().unwrap());
+    let version_1 = encode(&genesis.parameters);
+    let encode_version = |version: u8, fields: &[u8]| {
+        [encode(&(u64::MAX - 4, version, fields)), version_1.clone()].concat()
+    };
+    let bytes = encode_version(3, &[7, 8]);
+    let parameters: Parameters = decode(&bytes).unwrap();
+    let extension = Some(ParameterExtension { version: 3, fields: vec![7, 8] });
+    assert_eq!(parameters, Parameters { extension, ..genesis.parameters.clone() });
+    let json = serde_json::to_string(&parameters).unwrap();
+    assert_eq!(encode(&serde_json::from_str::<Parameters>(&json).unwrap()), bytes);
+
+    let oversized = [0; MAX_PARAMETER_EXTENSION_BYTES + 1];
+    for invalid in [encode_version(1, &[]), encode_version(2, &oversized)] {
+        assert!(decode::<Parameters>(&invalid).is_err());
+    }
+    genesis.parameters = parameters;
+    assert_eq!(genesis.create_context().unwrap_err(), GenesisError::UnsupportedParameters(3));
+}

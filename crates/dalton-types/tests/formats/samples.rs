@@ -17,6 +17,7 @@ pub fn create_chain() -> TestChain {
             recovery_leaders: Vec::new(),
             operator_controls: None,
             release: None,
+            extension: None,
         };
     })
 }
