@@ -5,7 +5,9 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use crate::scenario::{ByzantineConfig, FaultKind, Scenario, ScenarioError, Selector, check_range};
+use crate::scenario::{
+    ByzantineConfig, FaultKind, Scenario, ScenarioError, Selector, check_range, defaults,
+};
 
 /// Bounds the expected work of [`crate::byzantine::find_chain_name`].
 const MAX_CHAIN_NAME_COUNT: f64 = 1e5;
@@ -144,21 +146,19 @@ impl Plan {
     }
 
     pub fn get_parameters(&self) -> Parameters {
-        let defaults = Parameters::new(self.scenario.validators.count);
-        let snapshot_interval = self.scenario.snapshot_interval_blocks;
+        let product = Parameters::new(self.scenario.validators.count);
+        // A stated capacity changes the chain id, and so the order of the leaders.
+        let default_capacity = Some(defaults::CAPACITY).filter(|&it| it != product.get_capacity());
         Parameters {
             block_interval_ms: self.scenario.block_interval_ms,
-            snapshot_interval_blocks: snapshot_interval
-                .unwrap_or(defaults.snapshot_interval_blocks),
-            batch_quota_bytes: self
-                .scenario
-                .batch_quota_bytes
-                .unwrap_or(defaults.batch_quota_bytes),
-            capacity: self.scenario.capacity,
+            snapshot_interval_blocks: (self.scenario.snapshot_interval_blocks)
+                .unwrap_or(defaults::SNAPSHOT_INTERVAL_BLOCKS),
+            batch_quota_bytes: self.scenario.batch_quota_bytes.unwrap_or(product.batch_quota_bytes),
+            capacity: self.scenario.capacity.or(default_capacity),
             recovery_leaders: self.scenario.validators.recovery_leaders.clone(),
             operator_controls: (self.scenario.operations)
                 .map(|_| OperatorControls { recovery_delay_ms: 1000 }),
-            ..defaults
+            ..product
         }
     }
 

@@ -55,6 +55,7 @@ enum Kind {
     ClockStep,
 }
 
+/// Every seed's draws depend on this list, so a new kind needs a key that enables it.
 const KINDS: [Kind; 9] = [
     Kind::PowerLoss,
     Kind::PowerLossAfterVote,

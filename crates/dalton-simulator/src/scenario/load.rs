@@ -1,6 +1,5 @@
 //! The `[load]` and `[[auctions]]` tables.
 
-use dalton_types::DEFAULT_EXPIRY_MS;
 use serde::Deserialize;
 
 const DEFAULT_SIZE_BYTES: usize = 250;
@@ -45,7 +44,7 @@ impl Default for LoadConfig {
             private_reads: false,
             account_count: 1000,
             zipf_skew: 1.0,
-            expiry_ms: DEFAULT_EXPIRY_MS,
+            expiry_ms: super::defaults::EXPIRY_MS,
             mix: vec![transfer],
         }
     }

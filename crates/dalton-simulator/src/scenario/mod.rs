@@ -4,6 +4,7 @@
 //! negative times.
 
 mod chaos;
+pub(crate) mod defaults;
 mod fault;
 mod load;
 mod network;
@@ -48,7 +49,6 @@ pub struct Scenario {
     pub warm_up_s: f64,
     pub duration_s: f64,
     pub block_interval_ms: u64,
-    /// `None` selects the default of the genesis parameters.
     pub snapshot_interval_blocks: Option<u64>,
     pub batch_quota_bytes: Option<u32>,
     pub capacity: Option<dalton_types::Capacity>,
@@ -190,7 +190,7 @@ impl Default for ValidatorsConfig {
             fsync_latency_ms: 0.0,
             max_execution_ms: 0.0,
             bandwidth_mbit_per_s: None,
-            egress_queue_ms: dalton_emulation::MAX_QUEUE_DELAY.as_millis() as f64,
+            egress_queue_ms: defaults::EGRESS_QUEUE_MS,
             cpu_count: None,
             byzantine_leader_count: 0,
             first_leader: Selector::All,

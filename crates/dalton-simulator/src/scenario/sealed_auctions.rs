@@ -38,7 +38,7 @@ impl Default for SealedAuctionConfig {
             auction_count: 1,
             bidder_count: 2,
             bids_per_bidder: 2,
-            extension_ms: MIN_CUTOFF_NOTICE_MS,
+            extension_ms: super::defaults::EXTENSION_MS,
             voids_on_outage: false,
             leads_ms: Vec::new(),
             last_second_percent: 0.0,

@@ -1,6 +1,7 @@
 //! The load of `[operations]`: every operation, drawn from the state of the last committed block.
 //!
 //! It has accounts and auctions of its own, so the scenario's other load and its checks remain.
+//! Every seed's draws depend on the kinds and their weights, so a new kind needs a key that enables it.
 
 mod accounts;
 mod market;
@@ -173,4 +174,34 @@ fn convert_to_proposal(joint: &Transaction) -> Transaction {
         signature: SimulatedKey(public_key).sign_digest(Domain::Proposal, &digest),
     };
     attach_approvals(joint.iter_signers().map(approve).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use dalton_types::{Digest, encode};
+
+    use super::*;
+    use crate::plan::Plan;
+    use crate::scenario::Scenario;
+
+    /// The expected digest is that of release 0.6.0.
+    #[test]
+    fn a_seed_draws_the_same_senders_and_kinds_of_operation() {
+        let text = "duration_s = 60\n[operations]\ntx_per_s = 50\nupdate_interval_s = 0.5";
+        let plan = Arc::new(Plan::new(Scenario::parse(text).unwrap()).unwrap());
+        let (world, _) = World::new(Arc::clone(&plan), ORIGIN);
+        let mut load = OperationLoad::new(plan.scenario.operations.unwrap(), &world);
+        let (now, mut configurations) =
+            (ORIGIN.add_seconds(50.0), Configurations::new(&world.context));
+        let transactions = load.draw_transactions(now, &mut configurations, &world);
+        let bodies = transactions.iter().map(|(_, transaction)| transaction.get_body());
+        let draws = bodies.map(|body| (body.sender, body.nonce, encode(&body.operation)[0]));
+        let draws = Vec::from_iter(draws);
+        assert_eq!(
+            (draws.len(), &Digest::hash_value(&draws).to_string()[..16]),
+            (1266, "cec903cd964a79ea")
+        );
+    }
 }
