@@ -16,7 +16,7 @@ const NEUTRAL_WORDS: &str = "a allotted amount amounts an and as at auction auct
     bidder bids bills bond borrow by ccy checked competitive credit currency cusip cutoff day days \
     details direction end export exported file for from generated genesis instrument interest \
     ladder ladders lend limit limits list maturity maximum member members minimum month months \
-    noncompetitive of offering on overnight page phone placed prepared rate rates rev security sep \
+    my noncompetitive of offering on our overnight page phone placed prepared rate rates rev security sep \
     settlement sheet side source stage start state status table tender tenor term the tick today \
     until urgent validators value version week weeks am pm utc cet \
     jan january feb february mar march apr april may jun june jul july aug august sept september \
