@@ -26,7 +26,9 @@ pub fn open_proposed_bid(file: &str) -> PyResult<String> {
 fn convert_error(error: SealingError) -> PyErr {
     match error {
         SealingError::SecretUnavailable(_) => PyOSError::new_err(error.to_string()),
-        SealingError::InvalidSealingKey(_) => to_format_error(error),
+        SealingError::InvalidSealingKey(_) | SealingError::TooManySteps(_) => {
+            to_format_error(error)
+        }
     }
 }
 

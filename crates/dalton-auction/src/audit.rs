@@ -9,11 +9,12 @@ use dalton_types::{
     SealedAuction, TermsError, Timestamp, Transaction, TransactionId, TransactionResult,
 };
 
-use crate::checks::{FinalBid, open_contents};
+use crate::checks::FinalBid;
 use crate::clearing::clear_bids;
-use crate::events::{EventHeader, list_final_indexes, resolve_events};
+use crate::events::{EventHeader, Target, list_final_indexes, resolve_events};
+use crate::opening::{OpenedStep, iter_opened_steps, open_contents};
 
-/// A bid or withdrawal with a position.
+/// A bid, withdrawal or ladder with a position.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecordedEvent {
     pub entry: BlockEntry,
@@ -22,12 +23,15 @@ pub struct RecordedEvent {
     pub block_time_ms: Timestamp,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AuditedEvent {
+    /// `Valid` for a ladder in force at the cutoff, whatever its steps' statuses.
     pub status: EventStatus,
     /// Set for the final version of a bid, if it decrypts.
     pub content: Option<BidContent>,
     pub award: Option<BidAward>,
+    /// The outcomes of a ladder in force, in a settled auction. It has no `content` or `award`.
+    pub steps: Vec<BidOutcome>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +46,7 @@ pub enum AuditError {
     NotFinished,
     #[error("the auction has invalid terms: {0}")]
     InvalidTerms(#[from] TermsError),
-    #[error("transaction {0} is not a bid or withdrawal in this auction")]
+    #[error("transaction {0} is not a bid, withdrawal or ladder in this auction")]
     ForeignTransaction(TransactionId),
     #[error("the content of transaction {0} is missing")]
     MissingTransaction(TransactionId),
@@ -83,14 +87,18 @@ pub fn audit_auction(
     check_completeness(&auction.summary, events, revocations)?;
     let parse = |event| parse_event(auction, event);
     let (headers, bids): (Vec<_>, Vec<_>) = events.iter().map(parse).collect::<Result<_, _>>()?;
-    let senders: Vec<_> = headers.iter().map(|header| header.key.0).collect();
+    let senders: Vec<_> = headers.iter().map(|header| header.bidder).collect();
     let revoked_bids = revocations.iter().flat_map(|(revocation, _)| {
-        revocation.bid_ids.iter().map(|&id| (revocation.event_count, (revocation.bidder, id)))
+        let bid_ids = revocation.bid_ids.iter().copied().map(Some);
+        (bid_ids.chain(revocation.has_ladder.then_some(None)))
+            .map(|bid_id| (revocation.event_count, revocation.bidder, bid_id))
     });
-    let statuses = resolve_events(&auction.terms.clearing, headers.into_iter(), revoked_bids);
+    let (statuses, bid_count) =
+        resolve_events(&auction.terms.clearing, headers.into_iter(), revoked_bids);
     events.iter().zip(&statuses).try_for_each(|(event, &status)| check_result(event, status))?;
-    check_bid_count(auction, events, revocations)?;
-    let create_event = |&status| AuditedEvent { status, content: None, award: None };
+    check_bid_count(auction, bid_count)?;
+    let create_event =
+        |&status| AuditedEvent { status, content: None, award: None, steps: Vec::new() };
     let mut audited: Vec<_> = statuses.iter().map(create_event).collect();
     let AuctionPhase::Settled { result: recorded, .. } = auction.phase else {
         return Ok(AuctionAudit { events: audited });
@@ -116,35 +124,41 @@ pub fn audit_auction(
     }
     let unopened_statuses: Vec<_> =
         settlements.iter().map(|settlement| find_unopened_status(auction, settlement)).collect();
-    for (bidder, (bidder_index, indexes)) in &bidders {
-        if unopened_statuses[*bidder_index as usize].is_some() {
-            continue;
-        }
+    // Each step with the index of its event and of its bidder.
+    let mut steps = Vec::new();
+    for (bidder, &(bidder_index, ref indexes)) in &bidders {
         let own_bids: Vec<_> = indexes.iter().map(|&index| bids[index]).collect();
-        let contents = open_contents(&opening_key, chain_id, auction_id, bidder, &own_bids);
-        indexes.iter().zip(contents).for_each(|(&index, content)| audited[index].content = content);
+        let slots = match unopened_statuses[bidder_index as usize] {
+            Some(_) => Vec::new(),
+            None => open_contents(&opening_key, chain_id, auction_id, bidder, &own_bids),
+        };
+        let get_content = |slot| slots.get(slot as usize).copied().flatten();
+        let own_steps = iter_opened_steps(indexes.iter().copied().zip(own_bids), 0, get_content);
+        steps.extend(own_steps.map(|(index, step)| (index, step, bidder_index)));
     }
+    steps.sort_unstable_by_key(|&(index, step, _)| (index, step.slot));
 
-    let create_bid = |&index: &usize| FinalBid {
-        bidder_index: bidders[&get_bidder(index)].0,
-        content: audited[index].content,
+    let create_bid = |&(_, step, bidder_index): &(_, OpenedStep, _)| FinalBid {
+        bidder_index,
+        content: step.content,
     };
-    let final_bids: Vec<_> = final_indexes.iter().map(create_bid).collect();
+    let final_bids: Vec<_> = steps.iter().map(create_bid).collect();
     let limits: Vec<_> = settlements.iter().map(|settlement| settlement.limits).collect();
     let clearing = clear_bids(&auction.terms, &final_bids, &limits);
-    for ((&index, status), award) in
-        final_indexes.iter().zip(clearing.statuses).zip(clearing.awards)
-    {
-        let status = unopened_statuses[bidders[&get_bidder(index)].0 as usize].unwrap_or(status);
-        audited[index] = AuditedEvent { status, award, ..audited[index] };
+    let mut outcomes = vec![Vec::new(); settlements.len()];
+    let cleared = clearing.statuses.into_iter().zip(clearing.awards);
+    for ((index, step, bidder_index), (status, award)) in steps.into_iter().zip(cleared) {
+        let OpenedStep { bid_id, version, content, .. } = step;
+        let status = unopened_statuses[bidder_index as usize].unwrap_or(status);
+        let outcome = BidOutcome { bid_id, version, content, status, award };
+        outcomes[bidder_index as usize].push(outcome);
+        match bids[index].bid_id {
+            Some(_) => audited[index] = AuditedEvent { status, content, award, steps: Vec::new() },
+            None => audited[index].steps.push(outcome),
+        }
     }
-    for settlement in settlements {
-        let outcomes = bidders[&settlement.bidder].1.iter().map(|&index| {
-            let SealedBid { bid_id, version, .. } = bids[index];
-            let AuditedEvent { status, content, award } = audited[index];
-            BidOutcome { bid_id, version, content, status, award }
-        });
-        if settlement.auction_id != auction_id || !outcomes.eq(settlement.bids.iter().copied()) {
+    for (settlement, outcomes) in settlements.iter().zip(outcomes) {
+        if settlement.auction_id != auction_id || settlement.bids != outcomes {
             return Err(AuditError::WrongSettlement(settlement.bidder));
         }
     }
@@ -160,7 +174,13 @@ fn check_completeness(
     events: &[RecordedEvent],
     revocations: &[(BidRevocation, RulesVersion)],
 ) -> Result<(), AuditError> {
-    let entries = events.iter().map(|event| (event.entry, event.block_time_ms));
+    let entries = events.iter().map(|RecordedEvent { entry, transaction, block_time_ms }| {
+        let ladders = transaction.as_ref().filter(|it| it.get_body().operation.has_ladders());
+        (
+            ladders.map_or(*entry, |it| it.create_event_entry(summary.id, entry.result)),
+            *block_time_ms,
+        )
+    });
     let (found, expected) = (events.len() as u64, summary.event_count);
     summary
         .matches_events(entries, revocations)
@@ -168,29 +188,9 @@ fn check_completeness(
         .ok_or(AuditError::IncompleteBook { found, expected })
 }
 
-/// Under rules version 4, only `bid_count` reflects a revocation. `events` must have been parsed.
-fn check_bid_count(
-    auction: &SealedAuction,
-    events: &[RecordedEvent],
-    revocations: &[(BidRevocation, RulesVersion)],
-) -> Result<(), AuditError> {
-    let mut last_indexes = BTreeMap::new();
-    for (event, index) in events.iter().zip(0_u64..) {
-        if let Some(body) = event.transaction.as_ref().map(Transaction::get_body)
-            && let Operation::Bid { bid_id, .. } = body.operation
-            && event.entry.result == TransactionResult::BidInTime
-        {
-            last_indexes.insert((body.sender, bid_id), index);
-        }
-    }
-    for (revocation, _) in revocations {
-        for key in revocation.bid_ids.iter().map(|&bid_id| (revocation.bidder, bid_id)) {
-            if last_indexes.get(&key).is_some_and(|&index| index < revocation.event_count) {
-                last_indexes.remove(&key);
-            }
-        }
-    }
-    let (found, expected) = (last_indexes.len(), auction.summary.bid_count);
+/// Under rules version 4, only `bid_count` reflects a revocation.
+fn check_bid_count(auction: &SealedAuction, found: usize) -> Result<(), AuditError> {
+    let expected = auction.summary.bid_count;
     // Rules version 1 also counts withdrawals that precede their bid.
     (found == expected as usize || !auction.has_rules_version_2)
         .then_some(())
@@ -211,29 +211,36 @@ fn find_unopened_status(
 fn parse_event<'a>(
     auction: &SealedAuction,
     event: &'a RecordedEvent,
-) -> Result<(EventHeader<(PublicKey, u32)>, SealedBid<'a>), AuditError> {
+) -> Result<(EventHeader<PublicKey>, SealedBid<'a>), AuditError> {
     let BlockEntry { id: transaction_id, result } = event.entry;
     let (body, id) = (event.transaction.as_ref().map(Transaction::get_body), auction.summary.id);
     let operation = body.map(|body| &body.operation);
     let bid = match operation {
         Some(&Operation::Bid { auction_id, bid_id, version, ref payload }) if auction_id == id => {
-            SealedBid { bid_id, version, payload }
+            SealedBid { bid_id: Some(bid_id), version, payload }
         }
         Some(&Operation::WithdrawBid { auction_id, bid_id, version }) if auction_id == id => {
-            SealedBid { bid_id, version, payload: &[] }
+            SealedBid { bid_id: Some(bid_id), version, payload: &[] }
         }
-        Some(_) => return Err(AuditError::ForeignTransaction(transaction_id)),
-        None => SealedBid { bid_id: 0, version: 0, payload: &[] },
+        Some(other) => {
+            other.find_ladder(id).ok_or(AuditError::ForeignTransaction(transaction_id))?.into()
+        }
+        None => SealedBid { bid_id: Some(0), version: 0, payload: &[] },
     };
     let given_id = event.transaction.as_ref().map(Transaction::get_id);
     if given_id.map_or(result.is_accepted_in_auction(), |given_id| given_id != transaction_id) {
         return Err(AuditError::MissingTransaction(transaction_id));
     }
+    let is_withdrawal = match bid.bid_id {
+        Some(_) => matches!(operation, Some(Operation::WithdrawBid { .. })),
+        None => bid.payload.is_empty(),
+    };
     let header = EventHeader {
-        key: (body.map_or(PublicKey::ZERO, |body| body.sender), bid.bid_id),
+        bidder: body.map_or(PublicKey::ZERO, |body| body.sender),
+        target: bid.bid_id.map_or(Target::Ladder(transaction_id), Target::Bid),
         version: bid.version,
         block_time_ms: event.block_time_ms,
-        is_withdrawal: matches!(operation, Some(Operation::WithdrawBid { .. })),
+        size: if is_withdrawal { 0 } else { bid.get_size() as u32 },
         preset_status: match result {
             TransactionResult::BidderNotEligible | TransactionResult::LimitExceeded => {
                 Some(EventStatus::Rejected)
@@ -247,7 +254,10 @@ fn parse_event<'a>(
 
 fn check_result(event: &RecordedEvent, status: EventStatus) -> Result<(), AuditError> {
     let BlockEntry { id, result } = event.entry;
+    let is_ladder =
+        event.transaction.as_ref().is_some_and(|it| it.get_body().operation.has_ladders());
     let expected = match status {
+        EventStatus::WithdrawalApplied if is_ladder => TransactionResult::BidInTime,
         EventStatus::Rejected => result,
         EventStatus::BeforeOpen => TransactionResult::BidBeforeOpen,
         EventStatus::Late => TransactionResult::BidLate,

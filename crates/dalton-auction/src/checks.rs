@@ -1,10 +1,6 @@
-//! Opens the bids that are in force at the cutoff, and checks them.
+//! Checks the opened bids.
 
-use dalton_sealing::{SealedBid, decrypt_bids, unlock_bid_keys};
-use dalton_types::{
-    AuctionId, BidContent, BidKey, BidderLimits, ChainId, ClearingTerms, Direction, EventStatus,
-    OpeningKey, PublicKey,
-};
+use dalton_types::{BidContent, BidderLimits, ClearingTerms, Direction, EventStatus};
 
 /// The last version of a bid that was not withdrawn.
 #[derive(Clone, Copy, Debug)]
@@ -13,29 +9,6 @@ pub struct FinalBid {
     pub bidder_index: u32,
     /// `None` if the payload is malformed.
     pub content: Option<BidContent>,
-}
-
-/// Decrypts and decodes the final bids of one bidder, which must be in ledger order.
-pub fn open_contents(
-    opening_key: &OpeningKey,
-    chain_id: ChainId,
-    auction_id: AuctionId,
-    bidder: &PublicKey,
-    bids: &[SealedBid<'_>],
-) -> Vec<Option<BidContent>> {
-    decrypt_contents(&unlock_bid_keys(opening_key, [bids]), chain_id, auction_id, bidder, bids)
-}
-
-/// Acts as [`open_contents`], given the bidder's unlocked keys.
-pub fn decrypt_contents(
-    bid_keys: &[Option<BidKey>],
-    chain_id: ChainId,
-    auction_id: AuctionId,
-    bidder: &PublicKey,
-    bids: &[SealedBid<'_>],
-) -> Vec<Option<BidContent>> {
-    let plaintexts = decrypt_bids(bid_keys, chain_id, auction_id, bidder, bids);
-    plaintexts.iter().map(|plaintext| BidContent::from_plaintext(plaintext.as_ref()?)).collect()
 }
 
 /// One bidder's valid bids so far.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::accrual::Accrual;
 use crate::checks::{FinalBid, check_bids};
 use crate::clearing::allocate_offering;
-use crate::events::{EventHeader, list_final_indexes, resolve_events};
+use crate::events::{EventHeader, Target, list_final_indexes, resolve_events};
 
 /// Keeps the sum of any segments within the range of [`Accrual`].
 pub const MAX_SEGMENT_COUNT: usize = 1 << 22;
@@ -104,14 +104,15 @@ pub fn clear_auction(file: &AuctionFile) -> Result<AuctionOutput, FileError> {
     terms.validate()?;
     let mut transaction_ids = BTreeSet::new();
     let headers = events.iter().map(|event| EventHeader {
-        key: (&event.bidder, event.bid_id),
+        bidder: &event.bidder,
+        target: Target::Bid(event.bid_id),
         version: event.version,
         block_time_ms: event.block_time_ms,
-        is_withdrawal: event.kind == EventKind::Withdrawal,
+        size: (event.kind != EventKind::Withdrawal).into(),
         preset_status: (!transaction_ids.insert(&event.transaction_id))
             .then_some(EventStatus::Duplicate),
     });
-    let mut event_statuses = resolve_events(terms, headers, std::iter::empty());
+    let (mut event_statuses, _) = resolve_events(terms, headers, std::iter::empty());
 
     let final_indexes = list_final_indexes(&event_statuses);
     let mut bidder_indexes = BTreeMap::new();

@@ -9,10 +9,12 @@ mod checks;
 mod clearing;
 mod events;
 mod files;
+mod opening;
 mod proration;
 
 pub use accrual::Accrual;
 pub use audit::{AuctionAudit, AuditError, AuditedEvent, RecordedEvent, audit_auction};
-pub use checks::{FinalBid, decrypt_contents, open_contents};
+pub use checks::FinalBid;
 pub use clearing::{Clearing, clear_bids};
 pub use files::*;
+pub use opening::{OpenedStep, decrypt_contents, iter_opened_steps, open_contents};

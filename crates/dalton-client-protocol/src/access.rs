@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, LedgerEvent, Operation, PublicKey, Transaction, TransactionResult, is_auction_event,
+    AuctionId, Height, LedgerEvent, PublicKey, Transaction, TransactionId, TransactionResult,
+    iter_reached_auctions,
 };
 
 use crate::{
@@ -127,7 +128,8 @@ impl Query {
                 StateQuery::Loans { account, .. }
                 | StateQuery::AccountProfile(account)
                 | StateQuery::BookedBalance(account) => Requirement::Account(account),
-                StateQuery::OpenBids { auction_id, bidder } => {
+                StateQuery::OpenBids { auction_id, bidder }
+                | StateQuery::StoredBids { auction_id, bidder } => {
                     Requirement::Book { auction_id, bidder: Some(bidder) }
                 }
             },
@@ -148,6 +150,8 @@ pub struct View {
     pub own_auctions: BTreeSet<AuctionId>,
     /// Set only for [`Requirement::Issuer`].
     pub is_issuer: bool,
+    /// Those of the block that [`Self::find_ladder_height`] returns.
+    pub skipped_ladders: SkippedLadderKeys,
 }
 
 impl View {
@@ -180,15 +184,22 @@ impl View {
         }
         self.permit_if(match reply {
             Reply::Committed(found) => {
-                self.sees_transaction(&found.transaction, found.certificate.inclusion.entry.result)
-                    || matches!(query, Query::HeldTransaction { proof, .. }
-                        if proof == compute_possession_proof(&found.transaction))
+                let result = found.certificate.inclusion.entry.result;
+                matches!(query, Query::HeldTransaction { proof, .. }
+                    if proof == compute_possession_proof(&found.transaction))
+                    || self.restrict_transaction(
+                        &mut found.transaction,
+                        result,
+                        &self.skipped_ladders,
+                    )
             }
             Reply::BlockContents(contents) => {
                 for content in contents {
+                    let skipped = content.list_skipped_ladders();
                     content.retain_events(|event| self.sees_event(event));
-                    content.transactions.retain(|proven| {
-                        self.sees_transaction(&proven.transaction, proven.inclusion.entry.result)
+                    content.transactions.retain_mut(|proven| {
+                        let result = proven.inclusion.entry.result;
+                        self.restrict_transaction(&mut proven.transaction, result, &skipped)
                     });
                 }
                 true
@@ -222,22 +233,37 @@ impl View {
         })
     }
 
+    /// Returns the height of `reply` if it is another account's transaction with applied ladders. Only
+    /// the events of that block show which of them an auctioneer may read.
+    pub fn find_ladder_height(&self, reply: &Reply) -> Option<Height> {
+        let Reply::Committed(found) = reply else { return None };
+        let (body, certificate) = (found.transaction.get_body(), &found.certificate);
+        let is_applied =
+            body.operation.has_ladders() && certificate.inclusion.entry.result.is_success();
+        (is_applied && !self.is_among([Some(body.sender)]))
+            .then_some(certificate.block.header.height)
+    }
+
     /// Returns the auctions whose auctioneer sees a part of `reply` that this view does not, each
     /// with its auctioneer if `reply` states it.
     pub fn list_hidden_books(&self, reply: &Reply) -> BTreeMap<AuctionId, Option<PublicKey>> {
-        let find_hidden_book = |transaction, result| {
-            let id = find_book(transaction, result)?;
-            (!self.sees_transaction(transaction, result)).then_some((id, None))
-        };
         let mut books = BTreeMap::new();
+        let mut add_books = |transaction: &Transaction, result, skipped: &SkippedLadderKeys| {
+            if !self.is_among(transaction.list_accounts(result)) {
+                let ids = iter_books(transaction, result, skipped);
+                books.extend(ids.filter(|&id| !self.owns_book(Some(id))).map(|id| (id, None)));
+            }
+        };
         if let Reply::Committed(found) = reply {
             let result = found.certificate.inclusion.entry.result;
-            books.extend(find_hidden_book(&found.transaction, result));
+            add_books(&found.transaction, result, &self.skipped_ladders);
         } else if let Reply::BlockContents(contents) = reply {
-            let transactions = contents.iter().flat_map(|content| &content.transactions);
-            books.extend(transactions.filter_map(|proven| {
-                find_hidden_book(&proven.transaction, proven.inclusion.entry.result)
-            }));
+            for content in contents {
+                let skipped = content.list_skipped_ladders();
+                for proven in &content.transactions {
+                    add_books(&proven.transaction, proven.inclusion.entry.result, &skipped);
+                }
+            }
             let events = contents.iter().flat_map(|content| content.get_events());
             let hidden_events = events.clone().filter(|event| {
                 event.get_settlement().is_some() || event.get_revocation().is_some()
@@ -252,9 +278,23 @@ impl View {
         books
     }
 
-    fn sees_transaction(&self, transaction: &Transaction, result: TransactionResult) -> bool {
-        self.is_among(transaction.list_accounts(result))
-            || self.owns_book(find_book(transaction, result))
+    /// Returns whether the reader sees `transaction`, after it has removed the ladders that it does not.
+    fn restrict_transaction(
+        &self,
+        transaction: &mut Transaction,
+        result: TransactionResult,
+        skipped: &SkippedLadderKeys,
+    ) -> bool {
+        if self.is_among(transaction.list_accounts(result)) {
+            return true;
+        }
+        let books = iter_books(transaction, result, skipped);
+        let own_ids = Vec::from_iter(books.filter(|&id| self.owns_book(Some(id))));
+        if own_ids.is_empty() || !transaction.get_body().operation.has_ladders() {
+            return !own_ids.is_empty();
+        }
+        let excerpt = transaction.extract_ladders(|id| own_ids.contains(&id));
+        excerpt.map(|excerpt| *transaction = excerpt).is_some()
     }
 
     fn sees_event(&self, event: &LedgerEvent) -> bool {
@@ -280,11 +320,15 @@ impl View {
     }
 }
 
-fn find_book(transaction: &Transaction, result: TransactionResult) -> Option<AuctionId> {
-    match transaction.get_body().operation {
-        Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
-            is_auction_event(auction_id, transaction, result).then_some(auction_id)
-        }
-        _ => None,
-    }
+/// The result of [`dalton_types::BlockContent::list_skipped_ladders`].
+pub type SkippedLadderKeys = BTreeSet<(TransactionId, AuctionId)>;
+
+/// Yields the auctions whose auctioneers may read `transaction`, or their part of it.
+fn iter_books(
+    transaction: &Transaction,
+    result: TransactionResult,
+    skipped: &SkippedLadderKeys,
+) -> impl Iterator<Item = AuctionId> {
+    let id = transaction.get_id();
+    iter_reached_auctions(transaction, result).filter(move |&it| !skipped.contains(&(id, it)))
 }

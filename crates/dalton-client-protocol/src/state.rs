@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AccountProfile, AuctionId, BookedBalance, CutoffHold, Loan, LoanId, MoneySupply, OpenBid,
-    PublicKey, SealedAuction, Timestamp, UpgradeState,
+    PublicKey, SealedAuction, StoredBid, Timestamp, UpgradeState,
 };
 use serde::Serialize;
 
@@ -41,7 +41,7 @@ pub enum StateQuery {
         account: PublicKey,
         after: Option<LoanId>,
     },
-    /// All of the bidder's bids in ledger order, or none if the auction is not open.
+    /// All of the bidder's single bids in ledger order, or none if the auction is not open.
     OpenBids {
         auction_id: AuctionId,
         bidder: PublicKey,
@@ -53,6 +53,11 @@ pub enum StateQuery {
     BookedBalance(PublicKey),
     /// All of them, without pages. Validators before release 0.6.0 cannot decode it.
     HeldCutoffs,
+    /// As [`Self::OpenBids`], with the ladder and the sealed payloads. From release 0.7.0.
+    StoredBids {
+        auction_id: AuctionId,
+        bidder: PublicKey,
+    },
 }
 
 /// A query for one id is answered by a list of at most one element.
@@ -68,4 +73,5 @@ pub enum StateAnswer {
     Upgrade(UpgradeState),
     BookedBalance(Option<BookedBalance>),
     HeldCutoffs(Vec<CutoffHold>),
+    StoredBids(Vec<StoredBid>),
 }

@@ -73,7 +73,9 @@ impl StatementLine {
                     | Operation::PostponeAuction { auction_id, .. } => {
                         line.auction_id = Some(*auction_id)
                     }
-                    _ => line.auction_id = operation.get_bid_auction(),
+                    // Ladders of several auctions give one line, which names none of them.
+                    _ if operation.iter_bid_auctions().count() > 1 => {}
+                    _ => line.auction_id = operation.iter_bid_auctions().next(),
                 }
             }
             BlockItem::Event(event) => {

@@ -178,7 +178,7 @@ impl OperationFile {
         };
         let open_payload = |disclosure: BidDisclosure| {
             let sealer = disclosure.create_sealer(account, chain_id, auction_id).ok()?;
-            BidContent::from_plaintext(&sealer.open_bid(SealedBid { bid_id, version, payload })?)
+            sealer.open_steps(SealedBid { bid_id: Some(bid_id), version, payload })?.pop()
         };
         self.bid_disclosure.and_then(open_payload).map(Some).ok_or(ApprovalError::UndisclosedBid)
     }

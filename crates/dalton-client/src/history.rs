@@ -224,7 +224,8 @@ impl Client {
                     let settlements =
                         block.get_events().iter().filter(|it| it.is_settlement_of(id));
                     settlement_count += settlements.count() as u32;
-                    let entries = block.transactions.iter().map(|proven| proven.inclusion.entry);
+                    let entries = (block.transactions.iter())
+                        .map(|it| it.transaction.create_event_entry(id, it.inclusion.entry.result));
                     events.extend(entries.rev().map(|entry| (entry, block.get_header().time_ms)));
                     revocations.extend(block.iter_revocations(id).rev());
                     auction = auction.or_else(|| block.find_finished_auction(id).copied());

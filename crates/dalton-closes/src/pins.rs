@@ -10,6 +10,7 @@ use dalton_replica::BatchLookup;
 use dalton_types::{Application, BatchId, Timestamp, Transaction};
 
 /// Returns each bid in `batch_ids` whose cutoff is in `period_ms` and cannot be extended, with that cutoff.
+/// A transaction with ladders is listed once for each such auction.
 pub fn list_unextendable_bids<'a, 'b>(
     application: &impl Application,
     batches: &'b impl BatchLookup,
@@ -23,8 +24,8 @@ pub fn list_unextendable_bids<'a, 'b>(
     }
     (BTreeSet::from_iter(batch_ids).into_iter())
         .flat_map(|id| batches.list_transactions(application.get_context(), id))
-        .filter_map(|transaction| {
-            let auction = transaction.get_body().operation.get_bid_auction()?;
+        .flat_map(|it| it.get_body().operation.iter_bid_auctions().map(move |id| (id, it)))
+        .filter_map(|(auction, transaction)| {
             let cutoff_ms = application.find_auction_cutoff(&auction).filter(is_in_period)?;
             (!application.is_auction_extendable(&auction)).then_some((cutoff_ms, transaction))
         })

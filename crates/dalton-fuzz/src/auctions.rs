@@ -40,6 +40,8 @@ pub fn create_blocks() -> Vec<Vec<Transaction>> {
     blocks[0].extend(sealing_key.list_operations(VALIDATOR_COUNT).into_iter().map(from_validator));
     let limits = vec![CreditLimit { bidder: get_account(1), limit_cents: 9000 }];
     blocks[0].push(from_account(0, Operation::SetCreditLimits { bidder_list: 0, limits }));
+    // The ladder for an unknown auction is skipped.
+    let mut ladders = vec![Ladder { auction_id: AuctionId::ZERO, version: 0, payload: Vec::new() }];
     for (borrower, direction) in
         [Direction::LowestRateFirst, Direction::HighestRateFirst].into_iter().enumerate()
     {
@@ -49,11 +51,14 @@ pub fn create_blocks() -> Vec<Vec<Transaction>> {
         blocks[0].push(creation);
         let sealer =
             BidSealer::new(&CHAIN.account_keys[1], chain_id, auction_id, &sealing_key.key).unwrap();
-        for bid_id in 0..3 {
-            let plaintext = BidContent { amount_cents: 700, rate_ppm: Some(50) }.to_plaintext();
-            let payload = sealer.seal_bid_with_nonce(bid_id, 0, &plaintext, [bid_id as u8; 24]);
+        let content = BidContent { amount_cents: 700, rate_ppm: Some(50) };
+        // It supersedes bid 0.
+        ladders.push(sealer.seal_ladder_with_nonce(0, &[content], [9; 24]).unwrap());
+        for (bid_id, version) in [(0, 0), (1, 1), (2, 0)] {
+            let (plaintext, nonce) = (content.to_plaintext(), [bid_id as u8; 24]);
+            let payload = sealer.seal_bid_with_nonce(bid_id, version, &plaintext, nonce);
             blocks[1]
-                .push(from_account(1, Operation::Bid { auction_id, bid_id, version: 0, payload }));
+                .push(from_account(1, Operation::Bid { auction_id, bid_id, version, payload }));
         }
         blocks[1]
             .push(from_account(1, Operation::WithdrawBid { auction_id, bid_id: 2, version: 1 }));
@@ -66,7 +71,13 @@ pub fn create_blocks() -> Vec<Vec<Transaction>> {
             Operation::RepayLoan { loan_id, principal_cents: Some(100) },
         ));
     }
+    blocks[1].push(from_account(1, Operation::ReplaceLadders { salt_seed: Digest::ZERO, ladders }));
     blocks
+}
+
+/// Returns a transaction that voids its batch.
+pub fn create_excerpt() -> Transaction {
+    create_blocks()[1].iter().find_map(|it| it.extract_ladders(|_| true)).unwrap()
 }
 
 fn create_terms(direction: Direction) -> AuctionTerms {

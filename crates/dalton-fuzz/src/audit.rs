@@ -46,7 +46,11 @@ pub fn check_file(input: &[u8]) {
         && audit.auction == TRUE_AUDIT.auction
     {
         let list_outcomes = |audit: &Audit| -> Vec<_> {
-            audit.book.iter().map(|entry| (entry.recorded.entry.id, entry.outcome)).collect()
+            audit
+                .book
+                .iter()
+                .map(|entry| (entry.recorded.entry.id, entry.outcome.clone()))
+                .collect()
         };
         assert_eq!(list_outcomes(&audit), list_outcomes(&TRUE_AUDIT));
     }

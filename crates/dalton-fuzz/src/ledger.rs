@@ -26,6 +26,7 @@ pub fn create_chains() -> Vec<Vec<u8>> {
         [blocks.len(), 2]
             .map(|length| encode_chain(1000, blocks[..length].iter().map(Vec::as_slice))),
     );
+    chains.push(encode_chain(1000, [crate::auctions::create_excerpt()].chunks(1)));
     chains.push(encode_chain(1000, crate::controls::create_blocks().iter().map(Vec::as_slice)));
     chains
 }
@@ -57,6 +58,12 @@ fn execute_chain(mut input: &[u8]) -> (Ledger, Snapshot) {
     for (distance_ms, payload) in blocks.take(MAX_BLOCK_COUNT) {
         let (_, transactions) = execute_block(&mut ledger, distance_ms, payload);
         for transaction in transactions.iter() {
+            for auction_id in
+                transaction.get_body().operation.iter_ladders().map(|it| it.auction_id)
+            {
+                let excerpt = transaction.extract_ladders(|id| id == auction_id).unwrap();
+                assert_eq!(excerpt.get_id(), transaction.get_id(), "an excerpt has another id");
+            }
             if let Operation::RegisterAccount { public_key, .. } = transaction.get_body().operation
                 && !keys.contains(&public_key)
             {
@@ -185,7 +192,8 @@ mod tests {
     #[test]
     fn seeds_have_every_operation_change_and_version() {
         let blocks = [crate::auctions::create_blocks(), crate::controls::create_blocks()];
-        let transactions = [create_transactions(), blocks.concat().concat()].concat();
+        let excerpts = vec![crate::auctions::create_excerpt()];
+        let transactions = [create_transactions(), blocks.concat().concat(), excerpts].concat();
         let bodies = || transactions.iter().map(Transaction::get_body);
         let operation_tags = BTreeSet::from_iter(bodies().map(|it| encode(&it.operation)[0]));
         assert_eq!(operation_tags.len(), count_variants::<Operation>(), "{operation_tags:?}");

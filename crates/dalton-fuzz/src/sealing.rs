@@ -22,6 +22,8 @@ enum Input {
     Log(u8, Vec<u8>),
     Secrets(Vec<u8>),
     Bid(Vec<u8>),
+    /// A plaintext, which any bidder can seal.
+    Ladder(Vec<u8>),
 }
 
 struct Sample {
@@ -57,7 +59,9 @@ pub fn create_inputs() -> Vec<Vec<u8>> {
         SAMPLE.shared.round.logs.iter().map(|(dealer, log)| Input::Log(*dealer, log.to_vec()));
     let secrets = SAMPLE.secrets.iter().cloned().map(Input::Secrets);
     let bid = Input::Bid(sealer.seal_bid_with_nonce(0, 1, &[7; 32], [0; 24]));
-    messages.chain(logs).chain(secrets).chain([bid]).map(|input| encode(&input)).collect()
+    let steps = [Some(50), None].map(|rate_ppm| BidContent { amount_cents: 700, rate_ppm });
+    let ladder = Input::Ladder(encode_ladder_steps(&steps).unwrap());
+    messages.chain(logs).chain(secrets).chain([bid, ladder]).map(|input| encode(&input)).collect()
 }
 
 /// Gives the input to validator 0 while the round is pending, and again once an auction has closed.
@@ -76,14 +80,18 @@ pub fn check_input(bytes: &[u8]) {
         Input::Secrets(bytes) => {
             secrets.fill_with(|| Secrets::decode_bytes(bytes).unwrap_or_default())
         }
+        Input::Ladder(plaintext) => {
+            let encoding = decode_ladder_steps(plaintext).map(|steps| encode(&steps));
+            return assert!(encoding.is_none_or(|encoding| plaintext.starts_with(&encoding)));
+        }
         Input::Bid(payload) => {
             let opening_key = TestSealingKey::new(0).create_opening_key(chain_id, AUCTION);
             let (bidder, bid) = (
                 CHAIN.account_keys[0].get_public_key(),
-                SealedBid { bid_id: 0, version: 1, payload },
+                SealedBid { bid_id: Some(0), version: 1, payload },
             );
             let opened = open_bids(&opening_key, chain_id, AUCTION, &bidder, &[bid]);
-            return assert!(opened[0].is_none_or(|plaintext| plaintext == [7; 32]));
+            return assert!(opened[0].as_ref().is_none_or(|plaintext| *plaintext == [7; 32]));
         }
     }
     let pending = SealingState {

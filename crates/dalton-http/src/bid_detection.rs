@@ -1,12 +1,12 @@
-//! Detects bids and withdrawals in a JSON body as it arrives, without parsing it.
+//! Detects bids, withdrawals and ladders in a JSON body as it arrives, without parsing it.
 
 use std::io::BufRead;
 
 /// The hexadecimal digits of a transaction, up to and including the tag of its operation.
 const PREFIX_LENGTH: usize = 180;
-const BID_TAGS: [&[u8]; 3] = [b"03", b"0a", b"0A"];
+const BID_TAGS: [&[u8]; 4] = [b"03", b"0a", b"0A", b"22"];
 
-/// Returns whether a string in `body` starts like a bid or withdrawal. Skips what an earlier call
+/// Returns whether a string in `body` starts like one of those. Skips what an earlier call
 /// with the first `scanned_bytes` of `body` has covered.
 pub fn contains_bid(body: &[u8], scanned_bytes: usize) -> bool {
     let mut remaining = &body[scanned_bytes.saturating_sub(PREFIX_LENGTH)..];
@@ -39,6 +39,7 @@ mod tests {
             transfer.get_body().operation.clone(),
             Operation::Bid { auction_id, bid_id: 0, version: 0, payload: vec![0] },
             Operation::WithdrawBid { auction_id, bid_id: 0, version: 0 },
+            Operation::from_ladders(Vec::new()),
         ] {
             let expected = operation.is_bid();
             let last = chain.sign_operation(1, Timestamp(1), operation);

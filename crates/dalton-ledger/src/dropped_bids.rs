@@ -26,11 +26,10 @@ pub(crate) fn list_dropped_bid_owners(
         transactions.iter().map(|transaction| (batch.id.owner, transaction))
     });
     for (index, (owner, transaction)) in transactions.enumerate() {
-        if !duplicates.has_position(index)
-            && !transaction.get_id().is_expired_at(input.time_ms)
-            && let Some(auction_id) = transaction.get_body().operation.get_bid_auction()
-        {
-            *owners.entry(auction_id).or_default() |= owner.into();
+        if !duplicates.has_position(index) && !transaction.get_id().is_expired_at(input.time_ms) {
+            for auction_id in transaction.get_body().operation.iter_bid_auctions() {
+                *owners.entry(auction_id).or_default() |= owner.into();
+            }
         }
     }
     owners

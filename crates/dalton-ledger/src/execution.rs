@@ -542,6 +542,7 @@ impl BlockState<'_> {
             | Operation::SubmitOpeningKey { .. }
             | Operation::ReportBidKeys { .. }
             | Operation::ReportStagedRelease { .. }
+            | Operation::LadderExcerpt { .. }
             | Operation::ReportClock { .. }
             | Operation::SubmitEvidence { .. } => TransactionResult::MissingRole,
             Operation::Bid { auction_id, bid_id, version, ref payload } => {
@@ -551,6 +552,9 @@ impl BlockState<'_> {
                     .unwrap_or_else(|| {
                         self.auctions.execute_bid(id, auction_id, (account.index, bid_id), version)
                     })
+            }
+            Operation::ReplaceLadders { .. } => {
+                self.market.replace_ladders(transaction, get_party(), account.balance_cents)
             }
             Operation::WithdrawBid { auction_id, bid_id, version } => {
                 let request = BidRequest { auction_id, bid_id, version, payload: None };

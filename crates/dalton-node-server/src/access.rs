@@ -106,7 +106,10 @@ async fn read_permitted_reply(
     query: Query,
 ) -> Result<CountedReply, QueryError> {
     let mut requirement = query.get_requirement();
-    let lists_bids = matches!(query, Query::State { query: StateQuery::OpenBids { .. }, .. });
+    let lists_bids = matches!(
+        query,
+        Query::State { query: StateQuery::OpenBids { .. } | StateQuery::StoredBids { .. }, .. }
+    );
     match check_access(service, connection, requirement).await {
         Err(QueryError::NotRetained) if lists_bids => requirement = Requirement::AnyAccount,
         result => drop(result?),
@@ -134,8 +137,12 @@ async fn read_permitted_reply(
 }
 
 fn is_empty_bid_list(reply: &Reply) -> bool {
-    matches!(reply, Reply::Signed(signed) if matches!(&signed.statement,
-        Statement::State { answer: StateAnswer::OpenBids(bids), .. } if bids.is_empty()))
+    let Reply::Signed(signed) = reply else { return false };
+    match &signed.statement {
+        Statement::State { answer: StateAnswer::OpenBids(bids), .. } => bids.is_empty(),
+        Statement::State { answer: StateAnswer::StoredBids(bids), .. } => bids.is_empty(),
+        _ => false,
+    }
 }
 
 async fn check_access(
@@ -146,7 +153,8 @@ async fn check_access(
     let is_validator = service.get_hello().validator != ARCHIVE_INDEX;
     let is_public = service.get_access_config().read_access == ReadAccess::Public;
     let clearance = if is_public { Clearance::Auditor } else { Clearance::Anonymous };
-    let mut view = View { clearance, own_auctions: BTreeSet::new(), is_issuer: false };
+    let (own_auctions, skipped_ladders) = (BTreeSet::new(), BTreeSet::new());
+    let mut view = View { clearance, own_auctions, is_issuer: false, skipped_ladders };
     if requirement == Requirement::Public
         || (is_public && view.check_requirement(requirement, is_validator).is_ok())
     {
@@ -184,6 +192,13 @@ async fn add_own_auctions(
     reply: &Reply,
 ) -> Result<(), QueryError> {
     let Clearance::Account(account) = view.clearance else { return Ok(()) };
+    if let Some(height) = view.find_ladder_height(reply) {
+        let query = Query::BlockContent { height, first_index: None };
+        let Reply::BlockContents(contents) = service.answer_query(connection, query).await? else {
+            return Err(QueryError::Unavailable);
+        };
+        view.skipped_ladders = contents.iter().flat_map(|it| it.list_skipped_ladders()).collect();
+    }
     let mut has_unknown_book = false;
     for (auction_id, stated_auctioneer) in view.list_hidden_books(reply) {
         let auctioneer = match stated_auctioneer {

@@ -161,10 +161,11 @@ impl Driver {
         }
         let now = self.clock.read_clocks();
         for submission in round.submissions.drain(..) {
-            let auction_id = submission.transaction.get_body().operation.get_bid_auction();
+            let auction_ids =
+                Vec::from_iter(submission.transaction.get_body().operation.iter_bid_auctions());
             let admission_result = self.admit_transaction(now, submission.transaction);
             if let AdmissionResult::Refused(refusal) = &admission_result {
-                self.inbox.report_refusal(auction_id, submission.received_at, refusal);
+                self.inbox.report_refusal(auction_ids, submission.received_at, refusal);
             }
             if submission.submission_context.is_acknowledged
                 || !matches!(admission_result, AdmissionResult::Accepted)

@@ -191,17 +191,15 @@ impl Inbox {
     /// Reports `refusal` for the cutoff vote, if it concerns a bid that may be valid.
     pub fn report_refusal(
         &self,
-        auction_id: Option<AuctionId>,
+        auction_ids: impl IntoIterator<Item = AuctionId>,
         received_at: Instant,
         refusal: &Refusal,
     ) {
-        if auction_id.is_some()
-            && matches!(
-                refusal,
-                Refusal::Overloaded | Refusal::RateLimited { .. } | Refusal::Unavailable
-            )
-        {
-            self.push_refused_bid(auction_id, received_at);
+        if matches!(
+            refusal,
+            Refusal::Overloaded | Refusal::RateLimited { .. } | Refusal::Unavailable
+        ) {
+            auction_ids.into_iter().for_each(|id| self.push_refused_bid(Some(id), received_at));
         }
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::ladder::SignedOperation;
 use crate::{
     ChainId, DEFAULT_EXPIRY_MS, Digest, Domain, MAX_KEYS_PER_ACCOUNT, Nonce, Operation, PublicKey,
     Signature, Signer, Timestamp, Transaction, TransactionBody,
@@ -142,7 +143,8 @@ impl OperationProposal {
     }
 
     pub fn compute_digest(&self) -> Digest {
-        Digest::hash_value(self)
+        let Self { chain_id, account, nonce, expiry_ms, operation } = self;
+        Digest::hash_value(&(chain_id, account, nonce, expiry_ms, SignedOperation(operation)))
     }
 
     pub fn sign_approval(&self, signer: &dyn Signer) -> KeySignature {

@@ -217,6 +217,7 @@ impl Operation {
             )
         };
         match self {
+            Self::ReplaceLadders { .. } | Self::LadderExcerpt { .. } => RulesVersion::V6,
             Self::ConfirmArchiveIndexes { .. }
             | Self::AddKey { .. }
             | Self::RemoveKey { .. }

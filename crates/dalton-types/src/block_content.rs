@@ -1,5 +1,6 @@
 //! A block's events and some of its transactions, with all that proves them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,8 +9,8 @@ use serde::Serialize;
 use crate::{
     AuctionId, BidRevocation, BlockEvents, BlockHeader, BlockRecord, BlockVotes, CertificateError,
     CertifiedHeader, ChainContext, CommittedBlock, ConfigurationChain, EventCertificate, Height,
-    InclusionProof, LedgerEvent, Operation, RulesVersion, SealedAuction, TimeVoteError, Timestamp,
-    Transaction, TransactionResult,
+    InclusionProof, LedgerEvent, RulesVersion, SealedAuction, TimeVoteError, Timestamp,
+    Transaction, TransactionId, TransactionResult,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +35,8 @@ pub enum ContentError {
     NoAuctionActivity(AuctionId),
     #[error("the transaction at index {0} is not an event of the auction")]
     ForeignTransaction(u32),
+    #[error("the transaction at index {0} discloses a ladder of another auction")]
+    ForeignLadder(u32),
     #[error("the block has {expected} bids and withdrawals of the auction, but {found} are given")]
     IncompleteAuctionEvents { found: usize, expected: u32 },
 }
@@ -73,7 +76,8 @@ impl BlockContent {
         Self::select_transactions(block, |index, _, _| indexes.contains(&index))
     }
 
-    /// Selects the transactions that the block appended to the auction's event list.
+    /// Selects the transactions that the block appended to the auction's event list, and of
+    /// ladders only the auction's leaf.
     pub fn from_auction(block: &CommittedBlock, auction_id: AuctionId) -> Self {
         let events = block.record.get_events();
         let has_transactions =
@@ -101,8 +105,14 @@ impl BlockContent {
 
     /// Narrows all transactions of a block with bids in the auction to [`Self::from_auction`].
     pub fn retain_auction_transactions(&mut self, auction_id: AuctionId) {
-        self.transactions.retain(|ProvenTransaction { transaction, inclusion }| {
-            is_auction_event(auction_id, transaction, inclusion.entry.result)
+        let skipped = self.list_skipped_ladders();
+        self.transactions.retain_mut(|ProvenTransaction { transaction, inclusion }| {
+            let is_event = is_auction_event(auction_id, transaction, inclusion.entry.result)
+                && !skipped.contains(&(transaction.get_id(), auction_id));
+            if is_event && let Some(excerpt) = transaction.extract_ladders(|id| id == auction_id) {
+                *transaction = excerpt;
+            }
+            is_event
         });
         // The event list has every accepted transaction, and the first of the refused ones.
         let is_accepted =
@@ -112,6 +122,19 @@ impl BlockContent {
         let accepted_count = self.transactions.iter().filter(|proven| is_accepted(proven)).count();
         let mut refusal_indexes = accepted_count..event_count as usize;
         self.transactions.retain(|proven| is_accepted(proven) || refusal_indexes.next().is_some());
+    }
+
+    /// Returns the transaction and the auction of each ladder that the selected events list as skipped.
+    pub fn list_skipped_ladders(&self) -> BTreeSet<(TransactionId, AuctionId)> {
+        let mut keys = BTreeSet::new();
+        for event in self.get_events() {
+            if let LedgerEvent::LaddersSkipped { skipped } = event {
+                keys.extend(
+                    skipped.ladders.iter().map(|it| (skipped.transaction_id, it.auction_id)),
+                );
+            }
+        }
+        keys
     }
 
     pub fn get_header(&self) -> &BlockHeader {
@@ -219,6 +242,9 @@ impl BlockContent {
             if !is_auction_event(auction_id, transaction, inclusion.entry.result) {
                 return Err(ContentError::ForeignTransaction(inclusion.index));
             }
+            if transaction.get_body().operation.iter_bid_auctions().any(|id| id != auction_id) {
+                return Err(ContentError::ForeignLadder(inclusion.index));
+            }
         }
         let found = self.transactions.len() + omitted_count;
         let error = ContentError::IncompleteAuctionEvents { found, expected };
@@ -241,20 +267,30 @@ pub fn verify_block_time(
     is_derived.then_some(()).ok_or(ContentError::WrongTime(header.time_ms))
 }
 
-/// Returns whether `transaction` is a bid or withdrawal that has reached the auction `id`.
+/// Returns whether `transaction` is a bid, a withdrawal or a ladder that has reached the auction `id`.
+/// Only [`BlockContent::list_skipped_ladders`] shows whether an applied transaction skipped a ladder.
 pub fn is_auction_event(
     id: AuctionId,
     transaction: &Transaction,
     result: TransactionResult,
 ) -> bool {
-    match transaction.get_body().operation {
-        Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
-            // Neither reaches the auction. A bid can precede the auction's creation in one block.
-            use TransactionResult::{ProposalAlreadyExecuted, UnknownAuction};
-            auction_id == id && !matches!(result, UnknownAuction | ProposalAlreadyExecuted)
-        }
-        _ => false,
-    }
+    iter_reached_auctions(transaction, result).any(|reached_id| reached_id == id)
+}
+
+/// Yields each auction for which [`is_auction_event`] holds.
+pub fn iter_reached_auctions(
+    transaction: &Transaction,
+    result: TransactionResult,
+) -> impl Iterator<Item = AuctionId> {
+    use TransactionResult::{BidInTime, ProposalAlreadyExecuted, UnknownAuction};
+    let operation = &transaction.get_body().operation;
+    let is_reached = match operation.has_ladders() {
+        // The cause of a failure may lie in another auction, so no auction records one.
+        true => result == BidInTime,
+        // A bid can precede the auction's creation in one block.
+        false => !matches!(result, UnknownAuction | ProposalAlreadyExecuted),
+    };
+    operation.iter_bid_auctions().filter(move |_| is_reached)
 }
 
 /// Returns `previous_height` and `new_event_count` of the auction's activity event.

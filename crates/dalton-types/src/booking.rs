@@ -75,6 +75,7 @@ impl LedgerEvent {
             | Self::AuctionClosed { .. }
             | Self::LoanDefaulted { .. }
             | Self::LoanWrittenOff { .. }
+            | Self::LaddersSkipped { .. }
             | Self::BidsRevoked { .. } => 0,
         }
     }

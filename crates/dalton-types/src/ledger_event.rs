@@ -21,8 +21,9 @@ pub enum LedgerEvent {
         auction_id: AuctionId,
         /// The previous such block; `None` in the block that creates the auction.
         previous_height: Option<Height>,
-        /// How many of the block's transactions joined the auction's event list. Those are all bids
-        /// and withdrawals that name it, unless the block has its [`Self::AuctionFinished`].
+        /// How many of the block's transactions joined the auction's event list. Those are all bids,
+        /// withdrawals and applied ladders that name it, unless the block has its
+        /// [`Self::AuctionFinished`].
         new_event_count: u32,
     },
     AuctionCreated {
@@ -68,6 +69,10 @@ pub enum LedgerEvent {
     BidsRevoked {
         revocation: BidRevocation,
     },
+    /// Only the bidder and auditors may read this, and no auctioneer.
+    LaddersSkipped {
+        skipped: crate::SkippedLadders,
+    },
 }
 
 impl LedgerEvent {
@@ -85,6 +90,7 @@ impl LedgerEvent {
             | Self::LoanDefaulted { loan }
             | Self::LoanWrittenOff { loan } => [Some(loan.lender), Some(loan.borrower)],
             Self::BidsRevoked { revocation } => [Some(revocation.bidder), None],
+            Self::LaddersSkipped { skipped } => [Some(skipped.bidder), None],
             Self::BondRefunded { recipient, .. } => [Some(*recipient), None],
         }
     }
@@ -102,6 +108,7 @@ impl LedgerEvent {
             | Self::LoanDefaulted { .. }
             | Self::LoanWrittenOff { .. }
             | Self::BidsRevoked { .. }
+            | Self::LaddersSkipped { .. }
             | Self::BondRefunded { .. } => true,
         }
     }
@@ -160,7 +167,7 @@ impl LedgerEvent {
             Self::LoanPayment { loan, .. }
             | Self::LoanDefaulted { loan }
             | Self::LoanWrittenOff { loan } => loan.id.auction_id,
-            Self::BondRefunded { .. } => return None,
+            Self::BondRefunded { .. } | Self::LaddersSkipped { .. } => return None,
         })
     }
 }

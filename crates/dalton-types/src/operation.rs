@@ -218,12 +218,23 @@ pub enum Operation {
     ReportStagedRelease {
         release: Option<crate::Release>,
     },
+    /// Replaces all of the sender's bids in each of up to 16 sealed auctions, or in none of them.
+    ReplaceLadders {
+        /// Random bytes, which hide each ladder from the readers of the others.
+        salt_seed: crate::Digest,
+        ladders: Vec<crate::Ladder>,
+    },
+    /// What an auctioneer reads of a [`Self::ReplaceLadders`]. Its transaction has the same id and
+    /// signatures, and cannot be submitted.
+    LadderExcerpt {
+        leaves: Vec<crate::LadderLeaf>,
+    },
 }
 
 impl Operation {
-    /// Returns whether the operation races a cutoff: it is a bid or a withdrawal.
+    /// Returns whether the operation races a cutoff: it is a bid, a withdrawal or ladders.
     pub fn is_bid(&self) -> bool {
-        self.get_bid_auction().is_some()
+        matches!(self, Self::Bid { .. } | Self::WithdrawBid { .. }) || self.has_ladders()
     }
 
     /// Returns whether it controls an auction, the market, an account's freeze or the validator set.
@@ -248,12 +259,24 @@ impl Operation {
         self.is_bid() || self.is_control()
     }
 
-    /// Returns the auction of a bid or withdrawal.
-    pub fn get_bid_auction(&self) -> Option<AuctionId> {
-        match *self {
+    /// Yields the auction of a bid or withdrawal, or that of each ladder.
+    pub fn iter_bid_auctions(&self) -> impl Iterator<Item = AuctionId> + Clone {
+        let single_id = match *self {
             Self::Bid { auction_id, .. } | Self::WithdrawBid { auction_id, .. } => Some(auction_id),
             _ => None,
-        }
+        };
+        single_id.into_iter().chain(self.iter_ladders().map(|ladder| ladder.auction_id))
+    }
+
+    /// Returns the cutoff that the operation races: the earliest one of its auctions after
+    /// `after_ms`. A past cutoff is ignored, because an empty ladder for it does not fail the others.
+    pub fn find_bid_cutoff(
+        &self,
+        after_ms: Timestamp,
+        find_cutoff: impl Fn(&AuctionId) -> Option<Timestamp>,
+    ) -> Option<Timestamp> {
+        let cutoffs = self.iter_bid_auctions().filter_map(|id| find_cutoff(&id));
+        cutoffs.filter(|&cutoff_ms| cutoff_ms > after_ms).min()
     }
 
     pub fn is_for_validators(&self) -> bool {
@@ -334,6 +357,10 @@ impl Operation {
             Self::Bid { payload, .. } => {
                 check_length("payload", "bytes", payload.len(), MAX_BID_PAYLOAD_BYTES)
             }
+            Self::ReplaceLadders { ladders, .. } => crate::ladder::check_ladders(ladders),
+            Self::LadderExcerpt { .. } => Err(Refusal::Malformed {
+                detail: "a ladder_excerpt cannot be submitted, only its replace_ladders".to_owned(),
+            }),
             Self::UpdateConfiguration { update, approvals } => {
                 check_length("update", "changes", update.changes.len(), MAX_CHANGES_PER_UPDATE)?;
                 check_length("update", "approvals", approvals.len(), MAX_VALIDATOR_COUNT)

@@ -60,9 +60,23 @@ pub struct OpenBid {
     pub is_withdrawn: bool,
 }
 
+/// The latest version of a single bid or of the ladder in an open auction, with its sealed content.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct StoredBid {
+    /// `None` for the ladder.
+    pub bid_id: Option<u32>,
+    pub version: u32,
+    pub is_withdrawn: bool,
+    /// Empty if it is withdrawn, or if a single bid's payload had the wrong length.
+    #[serde(with = "hex")]
+    #[cfg_attr(feature = "schema", schemars(with = "crate::HexBytes"))]
+    pub payload: Vec<u8>,
+}
+
 /// The removal of a key or a freeze has erased the latest versions of these bids, withdrawals
 /// included. Their ids are unused again.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BidRevocation {
@@ -71,6 +85,34 @@ pub struct BidRevocation {
     /// The number of the auction's events that precede it.
     pub event_count: u64,
     pub bid_ids: Vec<u32>,
+    /// Whether it has also erased the bidder's ladder.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ladder: bool,
+}
+
+/// `has_ladder` is this bit of the encoded `event_count`.
+const REVOKED_LADDER_BIT: u64 = 1 << 63;
+
+impl BorshSerialize for BidRevocation {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let Self { auction_id, bidder, event_count, bid_ids, has_ladder } = self;
+        if event_count & REVOKED_LADDER_BIT != 0 {
+            // JSON can hold such a count, and it must not hash as the flag does.
+            return BorshSerialize::serialize(&(auction_id, bidder, u64::MAX, bid_ids), writer);
+        }
+        let tagged_count = event_count | if *has_ladder { REVOKED_LADDER_BIT } else { 0 };
+        BorshSerialize::serialize(&(auction_id, bidder, tagged_count, bid_ids), writer)
+    }
+}
+
+impl BorshDeserialize for BidRevocation {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (auction_id, bidder, tagged_count, bid_ids): (_, _, u64, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (event_count, has_ladder) =
+            (tagged_count & !REVOKED_LADDER_BIT, tagged_count & REVOKED_LADDER_BIT != 0);
+        Ok(Self { auction_id, bidder, event_count, bid_ids, has_ladder })
+    }
 }
 
 /// What came of one bid or withdrawal.
@@ -263,6 +305,7 @@ pub struct BidAward {
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BidOutcome {
+    /// For a step of a ladder, its index. A single bid with the same id has a greater `version`.
     pub bid_id: u32,
     pub version: u32,
     /// `None` if the payload did not decrypt, or was not opened for lack of funds or credit.

@@ -27,7 +27,8 @@ pub struct AuctionSummary {
     pub auctioneer: PublicKey,
     pub open_ms: Timestamp,
     pub cutoff_ms: Timestamp,
-    /// The number of distinct `(bidder, bid_id)` pairs that were in time.
+    /// The number of distinct `(bidder, bid_id)` pairs that were in time and that no ladder has
+    /// superseded, plus the padded size of each ladder in force.
     pub bid_count: u32,
     /// The number of bid transactions that named the auction, whatever their result, up to
     /// [`crate::MAX_RECORDED_REFUSALS`].

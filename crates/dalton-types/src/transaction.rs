@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::ladder::SignedOperation;
 use crate::macros::define_byte_array;
 use crate::{
     APPROVED_TRANSACTION_VERSION, AuthorityError, Authorization, ChainContext, ChainId, Digest,
@@ -22,7 +23,7 @@ pub const MAX_EXPIRY_MS: u64 = 120_000;
 pub const DEFAULT_EXPIRY_MS: u64 = 30_000;
 
 define_byte_array! {
-    /// The expiry as 8 big-endian bytes, then the SHA-256 hash of the body.
+    /// The expiry as 8 big-endian bytes, then [`TransactionBody::compute_hash`].
     ///
     /// The expiry bounds the blocks that can hold the transaction, so lookup needs no global index.
     TransactionId(40)
@@ -178,6 +179,13 @@ impl TransactionBody {
         let version = if is_first_key { TRANSACTION_VERSION } else { KEYED_TRANSACTION_VERSION };
         Self { version, chain_id, sender, nonce, expiry_ms, operation }
     }
+
+    /// Returns the SHA-256 hash of the encoding, in which ladders are replaced by their Merkle root.
+    pub fn compute_hash(&self) -> Digest {
+        let Self { version, chain_id, sender, nonce, expiry_ms, operation } = self;
+        let signed = (version, chain_id, sender, nonce, expiry_ms, SignedOperation(operation));
+        Digest::hash_bytes(&encode(&signed))
+    }
 }
 
 impl Transaction {
@@ -225,7 +233,7 @@ impl Transaction {
     /// Sets the version of `body` to the one that names its signers.
     pub fn try_sign_jointly(signers: &[&dyn Signer], body: TransactionBody) -> io::Result<Self> {
         let body = TransactionBody { version: KEYED_TRANSACTION_VERSION, ..body };
-        let digest = Digest::hash_value(&body);
+        let digest = body.compute_hash();
         let signatures = signers
             .iter()
             .map(|&signer| KeySignature::try_sign(signer, Domain::Transaction, &digest));
@@ -237,9 +245,8 @@ impl Transaction {
     }
 
     pub fn new(body: TransactionBody, authorization: Authorization) -> Self {
-        let body_bytes = encode(&body);
-        let id = TransactionId::new(body.expiry_ms, Digest::hash_bytes(&body_bytes));
-        let size_bytes = body_bytes.len() + get_encoded_size(&authorization);
+        let id = TransactionId::new(body.expiry_ms, body.compute_hash());
+        let size_bytes = get_encoded_size(&(&body, &authorization));
         Self { id, size_bytes, body, authorization }
     }
 
@@ -253,14 +260,19 @@ impl Transaction {
         while !bytes.is_empty() {
             let start = bytes;
             let body = <TransactionBody as BorshDeserialize>::deserialize(&mut bytes)?;
-            encodings.push(&start[..start.len() - bytes.len()]);
+            let hashed_bytes =
+                if body.operation.has_ladders() { 0 } else { start.len() - bytes.len() };
+            encodings.push(&start[..hashed_bytes]);
             let authorization = Authorization::read_from(&mut bytes, body.version)?;
             parts.push((body, authorization, start.len() - bytes.len()));
         }
         let hashed = parts.into_iter().zip(Digest::hash_each(&encodings));
         Ok(hashed
             .map(|((body, authorization, size_bytes), hash)| Self {
-                id: TransactionId::new(body.expiry_ms, hash),
+                id: TransactionId::new(
+                    body.expiry_ms,
+                    if body.operation.has_ladders() { body.compute_hash() } else { hash },
+                ),
                 size_bytes,
                 body,
                 authorization,
@@ -284,6 +296,10 @@ impl Transaction {
 
     pub fn get_body(&self) -> &TransactionBody {
         &self.body
+    }
+
+    pub(crate) fn get_authorization(&self) -> &Authorization {
+        &self.authorization
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -320,6 +336,7 @@ impl Transaction {
             return None;
         };
         let TransactionBody { chain_id, sender, nonce, operation, .. } = &self.body;
+        let operation = SignedOperation(operation);
         let digest = Digest::hash_value(&(chain_id, sender, nonce, proposal_expiry_ms, operation));
         Some((proposal_expiry_ms, digest))
     }
@@ -337,7 +354,7 @@ impl Transaction {
         })
     }
 
-    /// Returns a hash of all its bytes. Unlike the id, it covers the signers and signatures.
+    /// Returns a hash of the id, the signers and the signatures.
     pub fn hash_with_signatures(&self) -> Digest {
         Digest::hash_value(&(self.id.get_body_hash(), &self.authorization))
     }

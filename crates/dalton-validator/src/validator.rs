@@ -484,9 +484,8 @@ impl Validator {
             .check_sender(&transaction)
             .map_err(|refusal| if self.is_current(now) { refusal } else { Refusal::Unavailable })?;
         let (sender, size_bytes) = (transaction.get_body().sender, transaction.get_size_bytes());
-        let cutoff_ms = (transaction.get_body().operation.get_bid_auction())
-            .map(|auction_id| ledger.find_auction_cutoff(&auction_id).unwrap_or(UNKNOWN_CUTOFF_MS))
-            .filter(|&cutoff_ms| cutoff_ms > time_ms);
+        let find_cutoff = |id: &_| ledger.find_auction_cutoff(id).or(Some(UNKNOWN_CUTOFF_MS));
+        let cutoff_ms = transaction.get_body().operation.find_bid_cutoff(time_ms, find_cutoff);
         // Without a quorum, the clock's holdover must last until the cutoff vote.
         let lacks_cutoff_vote = |cutoff_ms: Timestamp| {
             let lead = Duration::from_millis(cutoff_ms.get_ms_since(time_ms));
@@ -575,11 +574,13 @@ impl StateMachine for Validator {
         transaction: Transaction,
     ) -> Result<(), Refusal> {
         self.update_clock(now);
-        let auction_id = transaction.get_body().operation.get_bid_auction();
+        let auction_ids = Vec::from_iter(transaction.get_body().operation.iter_bid_auctions());
         let result = self.admit_transaction(now, transaction);
         self.refusal_cause = self.replica.take_refusal_cause();
-        if auction_id.is_some() && result == Err(Refusal::Overloaded) {
-            self.record_refused_bid(auction_id, Duration::ZERO);
+        if result == Err(Refusal::Overloaded) {
+            for auction_id in auction_ids {
+                self.record_refused_bid(Some(auction_id), Duration::ZERO);
+            }
         }
         self.collect_actions();
         result

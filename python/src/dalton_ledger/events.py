@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import ClassVar
 
 from .auctions import BidderSettlement, SealedAuction
-from .codec import U16, U32, U64, Bytes32
+from .codec import U16, U32, U64, Bytes32, Bytes40
 from .loans import Loan
 
 
@@ -80,12 +80,33 @@ class BidRevocation:
     bidder: Bytes32
     event_count: U64
     bid_ids: tuple[U32, ...]
+    has_ladder: bool = False
 
 
 @dataclass(frozen=True)
 class BidsRevoked:
     KIND: ClassVar = "bids_revoked"
     revocation: BidRevocation
+
+
+@dataclass(frozen=True)
+class SkippedLadder:
+    auction_id: Bytes32
+    cause: str
+    """The result of a transaction with only this ladder."""
+
+
+@dataclass(frozen=True)
+class SkippedLadders:
+    bidder: Bytes32
+    transaction_id: Bytes40
+    ladders: tuple[SkippedLadder, ...]
+
+
+@dataclass(frozen=True)
+class LaddersSkipped:
+    KIND: ClassVar = "ladders_skipped"
+    skipped: SkippedLadders
 
 
 LedgerEvent = (
@@ -100,4 +121,5 @@ LedgerEvent = (
     | LoanWrittenOff
     | BondRefunded
     | BidsRevoked
+    | LaddersSkipped
 )

@@ -18,7 +18,7 @@ pub struct LostBids {
 
 impl LostBids {
     pub fn record_loss(&mut self, transaction: &Transaction) {
-        self.auction_ids.extend(transaction.get_body().operation.get_bid_auction());
+        self.auction_ids.extend(transaction.get_body().operation.iter_bid_auctions());
     }
 
     /// `start_ms` is the start of the process, if the clock is synchronized.

@@ -121,7 +121,7 @@ impl BatchExchange {
             _ => !are_all_known,
         };
         let is_for_cutoff = |transaction: &Transaction| {
-            transaction.get_body().operation.get_bid_auction().is_some_and(has_cutoff)
+            transaction.get_body().operation.iter_bid_auctions().any(has_cutoff)
                 && self.builder.contains_transaction(&transaction.get_copy_id())
         };
         if self.builder.lost_bids.may_affect_auction(has_cutoff) {

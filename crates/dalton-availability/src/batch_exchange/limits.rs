@@ -41,7 +41,7 @@ impl BatchExchange {
         self.builder.lost_bids.update_auctions(chain, start_ms);
         let find_cutoff = |id: &_| chain.get_application().find_auction_cutoff(id);
         let committed_ms = chain.get_committed_header().time_ms;
-        self.builder.resolve_cutoffs(find_cutoff);
+        self.builder.resolve_cutoffs(now_ms, find_cutoff);
         self.builder.reschedule_extended_bids(now_ms, committed_ms, find_cutoff);
         self.builder.queue_due_bids(now_ms);
         self.schedule_bid_flush(env, chain);

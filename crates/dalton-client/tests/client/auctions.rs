@@ -294,7 +294,8 @@ async fn a_validator_cannot_withhold_a_revocation() {
     let auction = create_auction(AuctionPhase::Open, 1);
     commit_activity(&cluster, None, 0, Some(LedgerEvent::AuctionCreated { auction }));
     let (auction_id, bidder) = (AUCTION_ID, PublicKey([1; 32]));
-    let revocation = BidRevocation { auction_id, bidder, event_count: 0, bid_ids: vec![0] };
+    let revocation =
+        BidRevocation { auction_id, bidder, event_count: 0, bid_ids: vec![0], has_ladder: false };
     let reason = VoidReason::Cancelled;
     let phase = AuctionPhase::Voided { height: Height(3), time_ms: START_TIME_MS, reason };
     let mut auction = create_auction(phase, 3);

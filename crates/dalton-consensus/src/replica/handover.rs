@@ -48,11 +48,9 @@ impl<A: Application> Replica<A> {
         let time_ms = self.get_committed_header().time_ms;
         for transaction in handover.transactions {
             let operation = &transaction.get_body().operation;
-            let cutoff_ms = (operation.get_bid_auction())
-                .map(|id| {
-                    self.chain.application.find_auction_cutoff(&id).unwrap_or(UNKNOWN_CUTOFF_MS)
-                })
-                .filter(|&cutoff_ms| cutoff_ms > time_ms);
+            let cutoff_ms = operation.find_bid_cutoff(time_ms, |id| {
+                self.chain.application.find_auction_cutoff(id).or(Some(UNKNOWN_CUTOFF_MS))
+            });
             let class = match operation.is_bid() || operation.is_for_validators() {
                 true => AdmissionClass::Reserved,
                 false => AdmissionClass::Ordinary,

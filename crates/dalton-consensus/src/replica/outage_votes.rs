@@ -29,8 +29,10 @@ impl<A: Application> Replica<A> {
             && env.can_use_bid_slots()
             && !env.is_stopping
             && chain.get_lag_blocks() <= MAX_LAG_BLOCKS
-            && (transaction.get_body().operation.get_bid_auction())
-                .and_then(|auction| chain.application.find_auction_cutoff(&auction))
+            && (transaction.get_body().operation)
+                .find_bid_cutoff(env.now.to_timestamp(), |id| {
+                    chain.application.find_auction_cutoff(id)
+                })
                 .is_some_and(|cutoff_ms| is_final(&cutoff_ms))
             && (env.peers.reaches_witness_stake()
                 || env.peers.reaches_half_of_stake(env.now.monotonic))
@@ -134,7 +136,7 @@ impl<A: Application> Replica<A> {
         let has_bid = match self.uncommitted_cutoffs.contains(&cutoff_ms) {
             true => (batches.iter())
                 .flat_map(|id| self.batches.list_transactions(application.get_context(), id))
-                .filter_map(|transaction| transaction.get_body().operation.get_bid_auction())
+                .flat_map(|transaction| transaction.get_body().operation.iter_bid_auctions())
                 .any(|auction| application.find_auction_cutoff(&auction).is_none()),
             false => {
                 let period_ms = cutoff_ms..=cutoff_ms;

@@ -2,7 +2,7 @@
 
 use dalton_types::{
     AuctionId, CutoffHold, Height, Loan, LoanId, OpenBid, OpeningKey, PublicKey, SealedAuction,
-    SealingKey,
+    SealingKey, StoredBid,
 };
 
 use super::Ledger;
@@ -32,7 +32,7 @@ impl Ledger {
         Ok(self.get_head_at(height)?.market.iter_auctions())
     }
 
-    /// Returns the bidder's bids in ledger order, or none if the auction is not open.
+    /// Returns the bidder's single bids in ledger order, or none if the auction is not open.
     pub fn list_open_bids_at(
         &self,
         id: AuctionId,
@@ -42,6 +42,18 @@ impl Ledger {
         let (market, index) =
             (&self.get_head_at(height)?.market, self.state.accounts.find_index(bidder));
         Ok(index.and_then(|index| market.list_open_bids(id, index)).unwrap_or_default())
+    }
+
+    /// As [`Self::list_open_bids_at`], with the ladder and the payloads.
+    pub fn list_stored_bids_at(
+        &self,
+        id: AuctionId,
+        bidder: &PublicKey,
+        height: Height,
+    ) -> Result<Vec<StoredBid>, HeightUnavailable> {
+        let (market, index) =
+            (&self.get_head_at(height)?.market, self.state.accounts.find_index(bidder));
+        Ok(index.and_then(|index| market.list_stored_bids(id, index)).unwrap_or_default())
     }
 
     /// Returns the loan with its interest as of the block at `height`.

@@ -10,7 +10,7 @@ use dalton_types::{
 
 use super::book::{BidHistory, BidVersion, Bidder, OpenBook};
 use super::credit::ListId;
-use super::{MarketExecution, Party};
+use super::{Market, MarketExecution, Party};
 use crate::auctions::{Auctions, check_auction_times, has_room_for_auction};
 use crate::collections::PersistentMap;
 use crate::shared_limit::SharedLimit;
@@ -112,10 +112,14 @@ impl MarketExecution<'_> {
             Err(refusal) if auction.records_refusals() => refusal,
             Err(refusal) => return Some(refusal),
         };
-        let summary = &mut self.edit_auction(id).summary;
-        summary.record_event(BlockEntry { id: transaction_id, result }, time_ms);
-        self.activities.entry(id).and_modify(|(_, new_event_count)| *new_event_count += 1);
+        self.record_bid_event(id, BlockEntry { id: transaction_id, result });
         Some(result)
+    }
+
+    pub(super) fn record_bid_event(&mut self, id: AuctionId, entry: BlockEntry) {
+        let time_ms = self.time_ms;
+        self.edit_auction(id).summary.record_event(entry, time_ms);
+        self.activities.entry(id).and_modify(|(_, new_event_count)| *new_event_count += 1);
     }
 
     /// Returns the version that an open auction would store for `request`.
@@ -131,15 +135,13 @@ impl MarketExecution<'_> {
         let book = &market.open_books[&(summary.cutoff_ms, auction_id)];
         let own = book.bidders.get(&bidder.index);
         let versions = own.map_or(&[][..], |own| &own.versions);
-        let latest = versions.iter().find(|latest| latest.bid_id == bid_id);
-        let is_eligible = bidder.index != book.auctioneer.index
-            && ListId::from_terms(book.auctioneer, terms)
-                .is_none_or(|list| market.credit_lines.get_line(list, bidder.key).limit_cents > 0);
+        let latest = versions.iter().find(|latest| latest.get_bid_id() == Some(bid_id));
+        let ladder_version = own.map(Arc::as_ref).and_then(Bidder::find_ladder_rank).map(|it| it.0);
         // A bidder that has lost its eligibility may still withdraw.
-        if !is_eligible && (payload.is_some() || latest.is_none()) {
+        if !market.is_eligible(book, terms, bidder) && (payload.is_some() || latest.is_none()) {
             return Err(TransactionResult::BidderNotEligible);
         }
-        if latest.is_some_and(|latest| version <= latest.version) {
+        if Some(version) <= latest.map(|latest| latest.version).max(ladder_version) {
             return Err(TransactionResult::StaleBidVersion);
         }
         let has_room = match auction.has_rules_version_2 {
@@ -148,12 +150,14 @@ impl MarketExecution<'_> {
                 latest.is_some() || market.has_room_for_version_1_bid(auction, book, bidder.index)
             }
         };
-        if !has_room || (latest.is_none() && versions.len() as u32 >= get_max_bid_ids(terms)) {
+        let id_count = versions.len() - usize::from(ladder_version.is_some());
+        if !has_room || (latest.is_none() && id_count as u32 >= get_max_bid_ids(terms)) {
             return Err(TransactionResult::LimitExceeded);
         }
         if let Some((payload, own)) = payload.zip(own)
             && self.rules_version >= RulesVersion::V4
         {
+            let bid_id = Some(bid_id);
             let others = own.iter_bids().map(|(_, bid)| bid).filter(|bid| bid.bid_id != bid_id);
             if exceeds_key_limit(SealedBid { bid_id, version, payload }, others) {
                 return Err(TransactionResult::LimitExceeded);
@@ -167,7 +171,8 @@ impl MarketExecution<'_> {
         let payload = payload.map(|bytes| {
             if bytes.len() == SEALED_BID_BYTES { bytes.into() } else { Arc::default() }
         });
-        Ok(BidVersion { bid_id, version, position: summary.event_count, payload, history })
+        let position = summary.event_count;
+        Ok(BidVersion { bid_id, version, position, payload, history, ladder: None })
     }
 
     /// Applies the limits of rules version 2. `versions` are those of `account` in the auction.
@@ -179,26 +184,18 @@ impl MarketExecution<'_> {
         versions: &[BidVersion],
         request: &BidRequest<'_>,
     ) -> bool {
-        let (market, terms) = (&self.market, &auction.terms);
-        let latest = versions.iter().find(|latest| latest.bid_id == request.bid_id);
+        let market = &self.market;
+        let latest = versions.iter().find(|latest| latest.get_bid_id() == Some(request.bid_id));
         // A bid in force can always be withdrawn.
         if request.payload.is_none() && latest.is_some_and(|latest| latest.payload.is_some()) {
             return true;
         }
-        let is_backed = terms.bidder_list.is_some()
-            || balance_cents + market.holds.get_held_cents(account) >= terms.clearing.lot_cents
-            || market.sum_replaceable_cents(terms, account) >= terms.clearing.lot_cents;
-        let event_limit = SharedLimit {
-            total: if is_backed { u64::MAX } else { MAX_UNBACKED_EVENTS },
-            per_holder: (EVENTS_PER_BID_ID * get_max_bid_ids(terms)).into(),
-        };
-        let histories = versions.iter().filter_map(|version| version.history);
-        let own_count = histories.map(|history| u64::from(history.event_count)).sum();
-        event_limit.has_room(own_count, auction.summary.event_count, self.holders.account_count)
+        let is_backed = market.is_backed(&auction.terms, account, balance_cents);
+        self.has_room_for_event(auction, is_backed, versions)
             && match request.payload {
                 Some(payload) if payload.len() > SEALED_BID_BYTES => false,
                 Some(_) if latest.is_none_or(BidVersion::is_early_withdrawal) => {
-                    market.has_room_for_bid(auction, account, is_backed, self.holders)
+                    market.has_room_for_bids(auction, account, 1, is_backed, self.holders)
                 }
                 None if latest.is_none() => {
                     market.usage.has_room_for_early_withdrawal(account, self.holders)
@@ -207,39 +204,51 @@ impl MarketExecution<'_> {
             }
     }
 
+    /// `versions` are those of the bidder in the auction.
+    pub(super) fn has_room_for_event(
+        &self,
+        auction: &SealedAuction,
+        is_backed: bool,
+        versions: &[BidVersion],
+    ) -> bool {
+        let event_limit = SharedLimit {
+            total: if is_backed { u64::MAX } else { MAX_UNBACKED_EVENTS },
+            per_holder: (EVENTS_PER_BID_ID * get_max_bid_ids(&auction.terms)).into(),
+        };
+        let histories = versions.iter().filter_map(|version| version.history);
+        let own_count = histories.map(|history| u64::from(history.event_count)).sum();
+        event_limit.has_room(own_count, auction.summary.event_count, self.holders.account_count)
+    }
+
     fn store_version(
         &mut self,
         id: AuctionId,
         bidder: Party,
         version: BidVersion,
     ) -> TransactionResult {
-        let market = &mut self.market;
-        let auction = Arc::make_mut(&mut market.auctions[&id]);
-        let book = &mut market.open_books[&(auction.summary.cutoff_ms, id)];
-        let create_bidder = || Arc::new(Bidder { key: bidder.key, versions: Vec::new() });
-        let own = Arc::make_mut(book.bidders.entry(bidder.index).or_insert_with(create_bidder));
-        if own.versions.is_empty() {
-            market.usage.add_bidder(id, bidder.index);
-        }
-        let replaced = own.versions.extract_if(.., |other| other.bid_id == version.bid_id).next();
-        let was_early = replaced.as_ref().is_some_and(BidVersion::is_early_withdrawal);
-        let is_early = version.is_early_withdrawal();
-        market
-            .usage
-            .add_early_withdrawals(bidder.index, i64::from(is_early) - i64::from(was_early));
-        if !is_early && (was_early || replaced.is_none()) {
-            auction.summary.bid_count += 1;
-            market.bid_count += 1;
-            *market.slot_counts.entry(auction.summary.auctioneer).or_default() += 1;
-            market.usage.add_bid(auction, bidder.index);
-        }
         let result = match version.payload {
             Some(_) => TransactionResult::BidInTime,
-            None if is_early => TransactionResult::WithdrawalBeforeBid,
+            None if version.is_early_withdrawal() => TransactionResult::WithdrawalBeforeBid,
             None => TransactionResult::WithdrawalApplied,
         };
-        own.versions.push(version);
+        let bid_id = version.get_bid_id();
+        self.market.replace_versions(id, bidder, |it| it.get_bid_id() == bid_id, |_, _| version);
         result
+    }
+}
+
+impl Market {
+    pub(super) fn is_eligible(&self, book: &OpenBook, terms: &AuctionTerms, bidder: Party) -> bool {
+        bidder.index != book.auctioneer.index
+            && ListId::from_terms(book.auctioneer, terms)
+                .is_none_or(|list| self.credit_lines.get_line(list, bidder.key).limit_cents > 0)
+    }
+
+    /// Returns whether the account has a credit limit, or the funds for one lot.
+    pub(super) fn is_backed(&self, terms: &AuctionTerms, account: u32, balance_cents: u64) -> bool {
+        terms.bidder_list.is_some()
+            || balance_cents + self.holds.get_held_cents(account) >= terms.clearing.lot_cents
+            || self.sum_replaceable_cents(terms, account) >= terms.clearing.lot_cents
     }
 }
 

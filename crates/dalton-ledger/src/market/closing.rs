@@ -34,7 +34,7 @@ pub(super) struct ClosedAuction {
     pub book: ClosedBook,
     /// How many participants' bids are in `contents`.
     pub opened_count: u32,
-    /// The opened bids, participant by participant.
+    /// The slots of [`dalton_auction::decrypt_contents`], participant by participant.
     pub contents: CowVec<Option<BidContent>>,
     pub resolution: Resolution,
 }

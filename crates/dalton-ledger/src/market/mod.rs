@@ -22,6 +22,7 @@ mod extension;
 mod halt;
 mod holds;
 mod key_reports;
+mod ladders;
 mod loans;
 mod maturity;
 mod opening;

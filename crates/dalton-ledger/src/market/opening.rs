@@ -174,7 +174,7 @@ impl MarketExecution<'_> {
             }
             let mut contents =
                 decrypt_contents(own_keys, self.context.chain_id, closed.id, &bidder.key, &bids);
-            contents.resize(bidder.iter_bids().count(), None);
+            contents.resize(bidder.count_slots(), None);
             closed.contents.extend_from_slice(&contents);
             closed.opened_count += 1;
             cost += match self.rules_version {

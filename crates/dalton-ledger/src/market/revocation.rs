@@ -11,11 +11,11 @@ use dalton_types::{
     AuctionId, BidRevocation, LedgerEvent, MIN_CUTOFF_NOTICE_MS, PublicKey, Timestamp, Transaction,
 };
 
-use super::book::Bidder;
+use super::book::{BidVersion, Bidder};
 use super::{MarketExecution, Party};
 use crate::collections::PersistentMap;
 
-/// The signers of each bid's latest version, by `bid_id`, unless the account's first key alone signed.
+/// The signers of each single bid's latest version, by `bid_id`, unless the account's first key alone signed.
 type SignersByBid = BTreeMap<u32, Arc<[PublicKey]>>;
 
 /// By unfinished auction and account index.
@@ -25,6 +25,27 @@ pub(crate) struct BidSigners(PersistentMap<AuctionId, PersistentMap<u32, Arc<Sig
 impl BidSigners {
     pub(super) fn remove_auction(&mut self, id: AuctionId) {
         self.0.remove(&id);
+    }
+
+    /// Returns the keys that signed `version` of `account`, or `None` if its first key alone did.
+    pub(super) fn find_signers<'a>(
+        &'a self,
+        id: AuctionId,
+        account: u32,
+        version: &'a BidVersion,
+    ) -> Option<&'a [PublicKey]> {
+        match &version.ladder {
+            Some(origin) => origin.signers.as_deref(),
+            None => Some(self.0.get(&id)?.get(&account)?.get(&version.bid_id)?),
+        }
+    }
+
+    pub(super) fn remove_bids(&mut self, id: AuctionId, account: u32, versions: &[BidVersion]) {
+        for bid_id in versions.iter().filter_map(BidVersion::get_bid_id) {
+            if let Some(signers) = self.find_signers_mut(id, account) {
+                signers.remove(&bid_id);
+            }
+        }
     }
 
     fn find_signers_mut(&mut self, id: AuctionId, account: u32) -> Option<&mut SignersByBid> {
@@ -81,21 +102,18 @@ impl MarketExecution<'_> {
             else {
                 continue;
             };
-            let mut no_signers = SignersByBid::new();
-            let signers =
-                market.bid_signers.find_signers_mut(id, account.index).unwrap_or(&mut no_signers);
             let own = Arc::make_mut(&mut book.bidders[&account.index]);
             let versions = own.versions.extract_if(.., |version| {
-                is_revoked(signers.get(&version.bid_id).map_or(&[account.key][..], |keys| keys))
+                let signers = market.bid_signers.find_signers(id, account.index, version);
+                is_revoked(signers.unwrap_or(&[account.key]))
             });
             let revoked = Bidder { key: account.key, versions: versions.collect() };
             if revoked.versions.is_empty() {
                 continue;
             }
-            let bid_ids = Vec::from_iter(revoked.versions.iter().map(|version| version.bid_id));
-            for bid_id in &bid_ids {
-                signers.remove(bid_id);
-            }
+            let bid_ids = revoked.versions.iter().filter_map(BidVersion::get_bid_id).collect();
+            let has_ladder = revoked.find_ladder_rank().is_some();
+            market.bid_signers.remove_bids(id, account.index, &revoked.versions);
             let is_last = own.versions.is_empty();
             if is_last {
                 book.bidders.remove(&account.index);
@@ -104,7 +122,8 @@ impl MarketExecution<'_> {
             market.bid_count -= revoked.count_bids();
             market.release_slots(summary.auctioneer, revoked.count_bids());
             let (bidder, event_count) = (account.key, summary.event_count);
-            let revocation = BidRevocation { auction_id: id, bidder, event_count, bid_ids };
+            let revocation =
+                BidRevocation { auction_id: id, bidder, event_count, bid_ids, has_ladder };
             let rules_version = self.rules_version;
             let summary = &mut self.edit_auction(id).summary;
             summary.bid_count -= revoked.count_bids();

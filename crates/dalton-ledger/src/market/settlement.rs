@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_auction::{FinalBid, clear_bids};
+use dalton_auction::{FinalBid, OpenedStep, clear_bids, iter_opened_steps};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionTerms, BidAward, BidOutcome, BidderLimits,
     BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion, Timestamp,
@@ -24,11 +24,20 @@ pub(super) struct Settlement {
     /// In the order of [`ClosedAuction::contents`].
     outcomes: Arc<[(EventStatus, Option<BidAward>)]>,
     settled_bidder_count: u32,
-    settled_bid_count: u32,
+    settled_slot_count: u32,
     loan_count: u32,
 }
 
 impl ClosedAuction {
+    /// Yields the steps of a participant whose slots start at `first_slot`, each with its position.
+    fn iter_steps(
+        &self,
+        participant: &Participant,
+        first_slot: u32,
+    ) -> impl Iterator<Item = (u64, OpenedStep)> {
+        iter_opened_steps(participant.bidder.iter_bids(), first_slot, |slot| self.contents[slot])
+    }
+
     pub fn get_unsettled_participants(&self) -> &[Participant] {
         let settled_count = match &self.resolution {
             Resolution::Pending | Resolution::Clearing(_) => 0,
@@ -93,30 +102,33 @@ impl Market {
     ) -> Settlement {
         let participants = &closed.book.participants;
         let mut ledger_order = Vec::with_capacity(closed.contents.get_length() as usize);
+        let mut slot_count = 0;
         for (participant, bidder_index) in participants.iter().zip(0..) {
-            for (position, _) in participant.bidder.iter_bids() {
-                ledger_order.push((position, ledger_order.len() as u32, bidder_index));
-            }
+            let steps = closed.iter_steps(participant, slot_count);
+            ledger_order.extend(steps.map(|(position, step)| (position, step, bidder_index)));
+            slot_count += participant.bidder.count_slots() as u32;
         }
-        ledger_order.sort_unstable_by_key(|&(position, ..)| position);
-        let create_bid =
-            |&(_, index, bidder_index)| FinalBid { bidder_index, content: closed.contents[index] };
+        ledger_order.sort_unstable_by_key(|&(position, step, _)| (position, step.slot));
+        let create_bid = |&(_, step, bidder_index): &(_, OpenedStep, _)| FinalBid {
+            bidder_index,
+            content: step.content,
+        };
         let bids: Vec<_> = ledger_order.iter().map(create_bid).collect();
         let clearing = clear_bids(terms, &bids, &limits);
-        let mut outcomes = vec![(EventStatus::Valid, None); bids.len()];
+        let mut outcomes = vec![(EventStatus::Valid, None); slot_count as usize];
         let cleared = clearing.statuses.into_iter().zip(clearing.awards);
-        for ((_, index, bidder_index), (status, award)) in ledger_order.into_iter().zip(cleared) {
+        for ((_, step, bidder_index), (status, award)) in ledger_order.into_iter().zip(cleared) {
             let shortfall = limits[bidder_index as usize].find_shortfall(terms.clearing.lot_cents);
             let unopened_status =
                 shortfall.filter(|_| participants[bidder_index as usize].is_unfunded);
-            outcomes[index as usize] = (unopened_status.unwrap_or(status), award);
+            outcomes[step.slot as usize] = (unopened_status.unwrap_or(status), award);
         }
         Settlement {
             result: clearing.result,
             limits,
             outcomes: outcomes.into(),
             settled_bidder_count: 0,
-            settled_bid_count: 0,
+            settled_slot_count: 0,
             loan_count: 0,
         }
     }
@@ -218,11 +230,9 @@ impl MarketExecution<'_> {
         let bidder_index = progress.settled_bidder_count as usize;
         let participant = &closed.book.participants[bidder_index];
         let bidder = Party { key: participant.bidder.key, index: participant.account_index };
-        let indexed_bids = participant.bidder.iter_bids().zip(progress.settled_bid_count..);
-        let bids: Vec<_> = indexed_bids
-            .map(|((_, bid), index)| {
-                let (status, award) = progress.outcomes[index as usize];
-                let (bid_id, version, content) = (bid.bid_id, bid.version, closed.contents[index]);
+        let bids: Vec<_> = (closed.iter_steps(participant, progress.settled_slot_count))
+            .map(|(_, OpenedStep { slot, bid_id, version, content })| {
+                let (status, award) = progress.outcomes[slot as usize];
                 BidOutcome { bid_id, version, content, status, award }
             })
             .collect();
@@ -259,7 +269,7 @@ impl MarketExecution<'_> {
             BidderSettlement { auction_id, bidder: bidder.key, limits, bids, first_loan_index };
         self.events.push(LedgerEvent::BidderSettled { settlement });
         progress.settled_bidder_count += 1;
-        progress.settled_bid_count += bid_count as u32;
+        progress.settled_slot_count += participant.bidder.count_slots() as u32;
         progress.loan_count += awards.len() as u32;
         (bid_count + payment_count, cash_cents)
     }

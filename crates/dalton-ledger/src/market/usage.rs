@@ -79,9 +79,9 @@ fn get_auctioneer_key(auction: &SealedAuction) -> (PublicKey, bool) {
 }
 
 impl Usage {
-    pub fn add_bid(&mut self, auction: &SealedAuction, account: u32) {
-        self.auctioneer_bids.add_count(get_auctioneer_key(auction), 1);
-        self.bidder_bids.add_count(account, 1);
+    pub fn add_bids(&mut self, auction: &SealedAuction, account: u32, change: i64) {
+        self.auctioneer_bids.add_count(get_auctioneer_key(auction), change);
+        self.bidder_bids.add_count(account, change);
     }
 
     pub fn add_bidder(&mut self, id: AuctionId, account: u32) {
@@ -138,9 +138,7 @@ impl Usage {
         revoked: &Bidder,
         is_last: bool,
     ) {
-        let change = -i64::from(revoked.count_bids());
-        self.auctioneer_bids.add_count(get_auctioneer_key(auction), change);
-        self.bidder_bids.add_count(account, change);
+        self.add_bids(auction, account, -i64::from(revoked.count_bids()));
         self.add_early_withdrawals(account, -i64::from(revoked.count_early_withdrawals()));
         if is_last {
             self.book_ids.remove(&(account, auction.summary.id));
@@ -208,11 +206,13 @@ impl Market {
             && self.get_slot_count(auction.summary.auctioneer) < MAX_LOANS_PER_AUCTIONEER.into()
     }
 
-    /// Returns whether the bidder's own part, or else the auctioneer's, holds another bid.
-    pub(super) fn has_room_for_bid(
+    /// Returns whether the bidder's own part, or else the auctioneer's, holds `added_count` more
+    /// bids, which is at least 1.
+    pub(super) fn has_room_for_bids(
         &self,
         auction: &SealedAuction,
         account: u32,
+        added_count: u32,
         is_backed: bool,
         HolderCounts { account_count, auctioneer_count }: HolderCounts,
     ) -> bool {
@@ -221,12 +221,16 @@ impl Market {
             .map(|has_list| self.usage.auctioneer_bids.get_count((auctioneer, has_list)));
         let own_loans = self.get_slot_count(auctioneer) - own_bids - other_bids;
         let total_loans = u64::from(self.loans.get_count());
-        if self.usage.bidder_bids.get_count(account) < BIDDER_LIMIT.get_part(account_count) {
+        // The limits test the room for the last of the bids.
+        let earlier_count = u64::from(added_count - 1);
+        let bidder_bids = self.usage.bidder_bids.get_count(account) + earlier_count;
+        if bidder_bids < BIDDER_LIMIT.get_part(account_count) {
             return LOAN_LIMIT.has_room(own_loans, total_loans, auctioneer_count);
         }
         // Accounts with neither funds nor a credit limit leave half of the room to the others.
         let weight = if is_backed { 1 } else { 2 };
-        let (own_bids, total_bids) = (weight * own_bids, weight * u64::from(self.bid_count));
+        let [own_bids, total_bids] =
+            [own_bids, self.bid_count.into()].map(|count| weight * (count + earlier_count));
         // Each of these bids reserves room for a loan.
         AUCTIONEER_BID_LIMIT.has_room(own_bids, total_bids, 2 * auctioneer_count)
             && LOAN_LIMIT.has_room(own_loans + own_bids, total_loans + total_bids, auctioneer_count)
@@ -270,7 +274,8 @@ mod tests {
     #[test]
     fn closing_a_book_copies_no_node_of_book_ids() {
         let (id, key, payload) = (AuctionId::ZERO, PublicKey::ZERO, Some(Arc::default()));
-        let version = BidVersion { bid_id: 0, version: 0, position: 0, payload, history: None };
+        let version =
+            BidVersion { bid_id: 0, version: 0, position: 0, payload, history: None, ladder: None };
         let bidder = Arc::new(Bidder { key, versions: vec![version] });
         let auctioneer = Party { key, index: 0 };
         let mut book = OpenBook { auctioneer, escrow_cents: 0, bidders: Default::default() };

@@ -142,9 +142,10 @@ fn is_in_scope(
         Operation::Transfer { recipient, .. } => {
             scopes.daily_transfer_limit_cents.is_some() && scopes.permits_counterparty(recipient)
         }
-        Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } => {
-            let is_listed = |auctioneer| scopes.counterparties.contains(&auctioneer);
-            scopes.bid && (permits_all || find_auctioneer(auction_id).is_some_and(is_listed))
+        _ if operation.is_bid() => {
+            let is_listed =
+                |id| find_auctioneer(&id).is_some_and(|it| scopes.permits_counterparty(&it));
+            scopes.bid && (permits_all || operation.iter_bid_auctions().all(is_listed))
         }
         Operation::RepayLoan { .. } => scopes.repay,
         // Every account can bid in an announced auction.

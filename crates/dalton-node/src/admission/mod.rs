@@ -177,8 +177,9 @@ impl Admission {
                     group,
                     Instant::now(),
                     |refused, refusal| {
-                        let auction_id = refused.transaction.get_body().operation.get_bid_auction();
-                        inbox.report_refusal(auction_id, refused.received_at, &refusal);
+                        let auction_ids =
+                            refused.transaction.get_body().operation.iter_bid_auctions();
+                        inbox.report_refusal(auction_ids, refused.received_at, &refusal);
                         inbox.remove_waiting_bid(refused);
                         // The receiver is gone only while the node stops.
                         let _ = admission_results

@@ -121,6 +121,9 @@ fn read_state(
         StateQuery::OpenBids { auction_id, bidder } => {
             StateAnswer::OpenBids(ledger.list_open_bids_at(auction_id, &bidder, height)?)
         }
+        StateQuery::StoredBids { auction_id, bidder } => {
+            StateAnswer::StoredBids(ledger.list_stored_bids_at(auction_id, &bidder, height)?)
+        }
         StateQuery::AccountProfile(account) => {
             StateAnswer::AccountProfiles(Vec::from_iter(ledger.get_profile_at(&account, height)?))
         }

@@ -235,7 +235,7 @@ impl Server {
     }
 
     fn report_overload(&self, refused: &Transaction, received_at: Instant) {
-        if let Some(auction_id) = refused.get_body().operation.get_bid_auction() {
+        for auction_id in refused.get_body().operation.iter_bid_auctions() {
             self.backend.inbox.push_refused_bid(Some(auction_id), received_at);
         }
     }

@@ -198,11 +198,12 @@ impl SealingCluster {
         (auction, payload): &(SealedAuction, Vec<u8>),
         key: Option<OpeningKey>,
     ) -> Option<BidContent> {
-        let (chain, bid) = (&self.cluster.chain, SealedBid { bid_id: 0, version: 1, payload });
+        let (chain, bid) =
+            (&self.cluster.chain, SealedBid { bid_id: Some(0), version: 1, payload });
         let bidder = chain.account_keys[1].get_public_key();
-        BidContent::from_plaintext(
-            &open_bids(&key?, chain.context.chain_id, auction.summary.id, &bidder, &[bid])[0]?,
-        )
+        let mut opened =
+            open_bids(&key?, chain.context.chain_id, auction.summary.id, &bidder, &[bid]);
+        bid.decode_steps(&opened.remove(0)?)?.pop()
     }
 }
 

@@ -15,12 +15,17 @@ fn seal_bid(bidder: usize, bid_id: u32) -> Vec<u8> {
 }
 
 fn list_bids(payloads: &[Vec<u8>]) -> Vec<SealedBid<'_>> {
-    (0..).zip(payloads).map(|(bid_id, payload)| SealedBid { bid_id, version: 1, payload }).collect()
+    (0..)
+        .zip(payloads)
+        .map(|(bid_id, payload)| SealedBid { bid_id: Some(bid_id), version: 1, payload })
+        .collect()
 }
 
 fn open_as(bidder: usize, auction_id: AuctionId, bids: &[SealedBid]) -> Vec<Option<BidPlaintext>> {
     let opening_key = TestSealingKey::new(0).create_opening_key(CHAIN, auction_id);
-    open_bids(&opening_key, CHAIN, AUCTION, &derive_key("bidder", bidder).get_public_key(), bids)
+    let bidder = derive_key("bidder", bidder).get_public_key();
+    let plaintexts = open_bids(&opening_key, CHAIN, AUCTION, &bidder, bids);
+    plaintexts.into_iter().map(|it| Some(it?.try_into().unwrap())).collect()
 }
 
 #[test]
@@ -35,10 +40,10 @@ fn bids_from_separate_commands_share_one_pairing_and_no_nonce() {
 #[test]
 fn payload_is_bound_to_its_auction_bidder_bid_and_version() {
     let payload = &seal_bid(0, 0);
-    let bid = SealedBid { bid_id: 0, version: 1, payload };
+    let bid = SealedBid { bid_id: Some(0), version: 1, payload };
     assert_eq!(open_as(1, AUCTION, &[bid]), [None]);
     assert_eq!(open_as(0, OTHER_AUCTION, &[bid]), [None]);
-    let copies = [SealedBid { bid_id: 1, ..bid }, SealedBid { version: 2, ..bid }, bid];
+    let copies = [SealedBid { bid_id: Some(1), ..bid }, SealedBid { version: 2, ..bid }, bid];
     assert_eq!(open_as(0, AUCTION, &copies), [None, None, Some(PLAINTEXT)]);
 }
 

@@ -3,4 +3,5 @@
 mod bids;
 mod cluster;
 mod key_generation;
+mod ladders;
 mod opening;

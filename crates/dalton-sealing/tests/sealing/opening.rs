@@ -27,8 +27,10 @@ fn check_secrecy(fault_count: usize) {
     let payload =
         &BidSealer::new(&bidder, chain_id, id, &shared.key).unwrap().seal_bid(0, 1, &[7; 32]);
     let open_bid = |key: OpeningKey| {
-        let bid = SealedBid { bid_id: 0, version: 1, payload };
-        open_bids(&key, chain_id, id, &bidder.get_public_key(), &[bid])[0]
+        let bid = SealedBid { bid_id: Some(0), version: 1, payload };
+        open_bids(&key, chain_id, id, &bidder.get_public_key(), &[bid])
+            .remove(0)
+            .map(|it| it.try_into().unwrap())
     };
 
     assert_eq!(open_bid(cluster.open_auction(other_id, shared.key)), None);

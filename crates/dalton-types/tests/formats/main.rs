@@ -7,6 +7,7 @@ mod configurations;
 mod decoding;
 mod genesis;
 mod golden;
+mod ladders;
 mod merkle;
 mod samples;
 mod share_allocation;

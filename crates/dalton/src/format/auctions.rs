@@ -262,9 +262,13 @@ pub fn format_event(event: &LedgerEvent) -> String {
             format_field("Paid", payment) + &format_loan(loan)
         }
         LedgerEvent::BidsRevoked { revocation } => {
-            let bids = format!("{:?} of {}", revocation.bid_ids, revocation.bidder);
+            let ladder = if revocation.has_ladder { " and the ladder" } else { "" };
+            let bids = format!("{:?}{ladder} of {}", revocation.bid_ids, revocation.bidder);
             format_field("Auction", revocation.auction_id) + &format_field("Revoked bids", bids)
         }
+        LedgerEvent::LaddersSkipped { skipped } => (skipped.ladders.iter())
+            .map(|it| format_field("Skipped", format!("{}: {:?}", it.auction_id, it.cause)))
+            .collect(),
         LedgerEvent::BondRefunded { validator, recipient, amount_cents } => {
             let amount = format_amount(*amount_cents);
             format_field("Bond refund", format!("{amount} of validator {validator} to {recipient}"))

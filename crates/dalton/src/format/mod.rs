@@ -359,6 +359,10 @@ pub fn format_operation(operation: &Operation) -> String {
             let bid = format!("id {bid_id}, version {version}, payload {payload}");
             format_field("Auction", auction_id) + &format_field("Bid", bid)
         }
+        Operation::ReplaceLadders { .. } | Operation::LadderExcerpt { .. } => (operation
+            .iter_ladders())
+        .map(|it| format_field("Ladder", format!("{}, version {}", it.auction_id, it.version)))
+        .collect(),
         Operation::CreateAuction { terms } => format_terms(terms),
         Operation::PostponeAuction { auction_id, cutoff_ms } => {
             format_field("Auction", auction_id) + &format_field("Cutoff", format_time(*cutoff_ms))

@@ -130,6 +130,17 @@ impl Harness {
         self.pending.push(self.fixture.create_transaction(sender, Timestamp(0), operation));
     }
 
+    pub fn shuffle_queue(&mut self, rng: &mut impl rand::Rng) {
+        rand::seq::SliceRandom::shuffle(&mut self.pending[..], rng);
+    }
+
+    pub fn get_sealer(&mut self, auction_id: AuctionId, bidder: usize) -> &BidSealer {
+        let (chain_id, key) = (self.get_chain_id(), self.sealing_key.key);
+        self.sealers.entry((auction_id, bidder)).or_insert_with(|| {
+            BidSealer::new(&derive_key("account", bidder), chain_id, auction_id, &key).unwrap()
+        })
+    }
+
     pub fn seal_bid(
         &mut self,
         auction_id: AuctionId,
@@ -137,11 +148,7 @@ impl Harness {
         (bid_id, version): (u32, u32),
         content: BidContent,
     ) -> Operation {
-        let (chain_id, key) = (self.get_chain_id(), self.sealing_key.key);
-        let sealer = self.sealers.entry((auction_id, bidder)).or_insert_with(|| {
-            BidSealer::new(&derive_key("account", bidder), chain_id, auction_id, &key).unwrap()
-        });
-        let payload = sealer.seal_bid_with_nonce(
+        let payload = self.get_sealer(auction_id, bidder).seal_bid_with_nonce(
             bid_id,
             version,
             &content.to_plaintext(),
@@ -205,11 +212,20 @@ impl Harness {
                 Operation::RedeemMoney { amount_cents, .. } => self.supply_cents -= amount_cents,
                 _ => {}
             }
-            if let Operation::Bid { auction_id, .. } | Operation::WithdrawBid { auction_id, .. } =
-                transaction.get_body().operation
-            {
-                let event =
-                    RecordedEvent { entry, transaction: Some(transaction), block_time_ms: time_ms };
+            let operation = &transaction.get_body().operation;
+            for auction_id in operation.iter_bid_auctions() {
+                let is_skipped = |event: &LedgerEvent| {
+                    matches!(event, LedgerEvent::LaddersSkipped { skipped }
+                        if skipped.transaction_id == entry.id
+                            && skipped.ladders.iter().any(|it| it.auction_id == auction_id))
+                };
+                let mut events = output.events.iter().flat_map(|events| events.get_events());
+                if operation.has_ladders() && (!result.is_success() || events.any(is_skipped)) {
+                    continue;
+                }
+                let excerpt = transaction.extract_ladders(|id| id == auction_id);
+                let transaction = Some(excerpt.unwrap_or_else(|| transaction.clone()));
+                let event = RecordedEvent { entry, transaction, block_time_ms: time_ms };
                 self.recorded_events.entry(auction_id).or_default().push(event);
             }
         }

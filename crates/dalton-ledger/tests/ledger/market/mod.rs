@@ -8,6 +8,7 @@ mod deferred_books;
 mod funds;
 mod harness;
 mod key_reports;
+mod ladders;
 mod limits;
 mod loans;
 mod opening;

@@ -241,7 +241,7 @@ async fn a_chain_of_release_0_2_0_continues_with_its_auctions_loans_and_archive(
     // Alice's two noncompetitive bids exceed both limits of the current rules, and are filled.
     assert!(!audit.auction.has_rules_version_2);
     assert_eq!(audit.auction.terms.clearing.noncompetitive_total_cents, None);
-    let outcomes = audit.book.iter().map(|entry| entry.outcome);
+    let outcomes = audit.book.iter().map(|entry| &entry.outcome);
     let noncompetitive = outcomes.filter(|outcome| outcome.content.unwrap().rate_ppm.is_none());
     assert!(noncompetitive.map(|outcome| outcome.award.unwrap().amount_cents).eq([3_000_000; 2]));
     assert_eq!(audit.auction.summary.close_status, Some(dalton_types::CloseStatus::Missed));

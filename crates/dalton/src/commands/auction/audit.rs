@@ -163,7 +163,7 @@ fn format_book(book: &[BookEntry]) -> Result<Vec<u8>> {
     // The writer would derive no header for a book without rows.
     let mut writer =
         csv::WriterBuilder::new().has_headers(false).from_writer(Vec::from(BOOK_HEADER));
-    for &BookEntry { height, index, ref recorded, outcome } in book {
+    for &BookEntry { height, index, ref recorded, ref outcome } in book {
         let body = recorded.transaction.as_ref().map(Transaction::get_body);
         let (kind, bid_id, version) = match body.map(|body| &body.operation) {
             Some(&Operation::Bid { bid_id, version, .. }) => ("bid", Some(bid_id), Some(version)),

@@ -3,6 +3,7 @@
 mod archive_urls;
 mod failing_signer;
 pub mod fixture;
+mod ladders;
 mod revocation;
 mod stalled_readers;
 mod walk;

@@ -154,6 +154,7 @@ pub fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         StateQuery::Upgrade,
         StateQuery::BookedBalance(alice),
         StateQuery::HeldCutoffs,
+        StateQuery::StoredBids { auction_id, bidder: alice },
     ];
     let mut queries = vec![
         Query::Status,
