@@ -281,7 +281,9 @@ impl Position {
 
     /// Returns whether a bid counts without an extension of the cutoff `cutoff_ms`.
     pub fn is_bid_before(&self, cutoff_ms: Timestamp) -> bool {
-        self.result == TransactionResult::BidInTime && self.time_ms < cutoff_ms
+        // Only an open auction finds a version stale: a later probe ladder has overtaken this one.
+        matches!(self.result, TransactionResult::BidInTime | TransactionResult::StaleBidVersion)
+            && self.time_ms < cutoff_ms
     }
 }
 

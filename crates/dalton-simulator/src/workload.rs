@@ -3,6 +3,7 @@
 //! [`Workload`] draws the requests, which is cheap, and [`TransactionFactory`] signs them on any
 //! thread. A transaction depends only on its request, not on when it is signed.
 
+mod ladders;
 mod sealed_auctions;
 
 use std::iter::Peekable;
@@ -36,6 +37,8 @@ pub struct Request {
     sender: u32,
     recipient: u32,
     size_bytes: usize,
+    /// Whether a sealed bid or probe is sent as ladders.
+    has_ladders: bool,
     /// Determines the nonce and the padding.
     seed: u64,
 }
@@ -165,6 +168,7 @@ impl Iterator for PoissonRequests {
             sender: rng.sample(self.accounts) as u32 - 1,
             recipient: rng.sample(self.accounts) as u32 - 1,
             size_bytes: entry.size_bytes,
+            has_ladders: false,
             seed: rng.random(),
         })
     }
@@ -204,6 +208,7 @@ fn list_auction_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> {
             sender: AUCTIONEER,
             recipient: AUCTIONEER,
             size_bytes: AuctionConfig::PROBE_SIZE_BYTES,
+            has_ladders: false,
             seed: rng.random(),
         };
         requests.push(announcement);
@@ -279,7 +284,8 @@ impl<S: Signer> TransactionFactory<S> {
         let sealed_auctions = plan
             .scenario
             .iter_sealed_auctions()
-            .map(|(config, cutoff_s)| SealedAuctionFactory::new(config, cutoff_s))
+            .zip(ladders::iter_groups(&plan))
+            .map(|((config, cutoff_s), group)| SealedAuctionFactory::new(config, cutoff_s, group))
             .collect();
         let mut factory = Self { plan, origin, chain_id, accounts, auction_ids, sealed_auctions };
         for request in &requests {
@@ -306,8 +312,12 @@ impl<S: Signer> TransactionFactory<S> {
         }
     }
 
+    /// With ladders, this needs the keys of all auctions that share the transactions.
     pub fn has_sealing_key(&self, auction: u32) -> bool {
-        self.sealed_auctions[auction as usize].sealing_key.get().is_some()
+        let SealedAuctionFactory { config, group, .. } = &self.sealed_auctions[auction as usize];
+        let mut indexes =
+            if config.ladder_percent > 0.0 { group.clone() } else { auction..auction + 1 };
+        indexes.all(|index| self.sealed_auctions[index as usize].sealing_key.get().is_some())
     }
 
     pub fn create_transaction(&self, request: &Request) -> Transaction {
@@ -320,6 +330,10 @@ impl<S: Signer> TransactionFactory<S> {
             padding
         };
         let operation = match request.purpose {
+            _ if request.has_ladders => {
+                let Self { sealed_auctions, plan, chain_id, .. } = self;
+                ladders::create_ladders(sealed_auctions, plan, *chain_id, request, &mut rng)
+            }
             Purpose::Transfer => Operation::Transfer {
                 recipient: self.accounts.keys[request.recipient as usize].get_public_key(),
                 amount_cents: TRANSFER_CENTS,

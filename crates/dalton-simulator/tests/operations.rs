@@ -15,9 +15,9 @@ use serde::de::DeserializeOwned;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A simulated validator cannot switch its release, and only a book of thousands of bids has
-/// segments whose keys validators report.
-const UNSIMULATED_KINDS: [&str; 3] =
-    ["report_staged_release", "change schedule_release", "report_bid_keys"];
+/// segments whose keys validators report. An excerpt cannot be submitted.
+const UNSIMULATED_KINDS: [&str; 4] =
+    ["report_staged_release", "change schedule_release", "report_bid_keys", "ladder_excerpt"];
 
 /// Returns the JSON `kind` of each variant, which serde lists when it meets an unknown one.
 fn list_kinds<T: DeserializeOwned>() -> Vec<String> {
@@ -42,7 +42,8 @@ fn check_seeds(scenario_text: &str, seed_count: u64) -> Vec<Report> {
 
 #[test]
 fn every_operation_succeeds_in_chaos() {
-    let reports = check_seeds(include_str!("../../../scenarios/chaos-operations.toml"), 24);
+    let mut reports = check_seeds(include_str!("../../../scenarios/chaos-operations.toml"), 24);
+    reports.extend(check_seeds(include_str!("../../../scenarios/chaos-ladders.toml"), 6));
     let changes = list_kinds::<ConfigurationChange>().into_iter().map(|it| format!("change {it}"));
     let mut kinds: BTreeSet<_> = list_kinds::<Operation>().into_iter().chain(changes).collect();
     kinds.retain(|kind| reports.iter().all(|report| !report.successful_kinds.contains(kind)));

@@ -19,6 +19,10 @@ fn omitted_keys_keep_their_values() {
     assert_eq!((validators.max_execution_ms, validators.fsync_latency_ms), (0.0, 0.0));
     assert_eq!((validators.bandwidth_mbit_per_s, validators.egress_queue_ms), (None, 100.0));
     assert_eq!((load.expiry_ms, load.account_count, load.zipf_skew), (30_000, 1000, 1.0));
+    let text =
+        "[[sealed_auctions]]\ncutoff_s = 5\n[operations]\ntx_per_s = 1\nupdate_interval_s = 1";
+    let Scenario { sealed_auctions, operations, .. } = Scenario::parse(text).unwrap();
+    assert_eq!([sealed_auctions[0].ladder_percent, operations.unwrap().ladder_percent], [0.0; 2]);
 }
 
 /// Names the fields that a seed draws, so that a new key does not change the text.

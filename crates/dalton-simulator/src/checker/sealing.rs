@@ -35,7 +35,30 @@ impl SealingChecker {
         }
     }
 
+    /// If every bidder sends the same ladder to all auctions of a table and cutoff, a transaction that
+    /// applies in only some of them makes their results differ.
+    fn check_atomicity(&self, context: &mut Context) {
+        let scenario = &context.plan.scenario;
+        let [config] = &scenario.sealed_auctions[..] else { return };
+        if config.ladder_percent < 100.0 || scenario.operations.is_some() {
+            return;
+        }
+        let mut first_results = BTreeMap::new();
+        for (id, (auction, _)) in &self.auctions {
+            let Some(result) = auction.get_result() else { continue };
+            let key = (auction.summary.open_ms, auction.summary.cutoff_ms);
+            let &mut (first_id, first_result) = first_results.entry(key).or_insert((id, result));
+            if result != first_result {
+                context.report.failures.push(format!(
+                    "auctions {first_id} and {id} got the same ladders, but have the results \
+                     {first_result:?} and {result:?}"
+                ));
+            }
+        }
+    }
+
     pub(super) fn finish(&self, context: &mut Context, end: ReferenceTime) {
+        self.check_atomicity(context);
         let has_operations = context.plan.scenario.operations.is_some();
         let has_void_rule = has_operations
             || context.plan.scenario.sealed_auctions.iter().any(|config| config.voids_on_outage);

@@ -1,6 +1,9 @@
 //! The `[[sealed_auctions]]` table.
 
-use dalton_types::{MAX_BIDS_PER_BIDDER_TERM, MIN_CUTOFF_NOTICE_MS};
+use dalton_types::{
+    MAX_BIDS_PER_BIDDER_TERM, MAX_LADDERS_PER_TRANSACTION, MAX_TRANSACTION_BYTES,
+    MIN_CUTOFF_NOTICE_MS, find_padded_size, get_ladder_payload_bytes,
+};
 use serde::Deserialize;
 
 use super::{Scenario, ScenarioError, check_range};
@@ -25,6 +28,9 @@ pub struct SealedAuctionConfig {
     pub last_second_percent: f64,
     /// The share of the book that one client per region sends. The rest is spread over all clients.
     pub gateway_percent: f64,
+    /// The share of the bidders and probe accounts that send their bids for all auctions with one
+    /// cutoff as ladders, in one transaction.
+    pub ladder_percent: f64,
     /// Repeats the auctions at this interval until the load ends, or until `count` cutoffs.
     pub every_s: Option<f64>,
     pub count: Option<usize>,
@@ -43,6 +49,7 @@ impl Default for SealedAuctionConfig {
             leads_ms: Vec::new(),
             last_second_percent: 0.0,
             gateway_percent: 0.0,
+            ladder_percent: 0.0,
             every_s: None,
             count: None,
         }
@@ -52,6 +59,19 @@ impl Default for SealedAuctionConfig {
 impl SealedAuctionConfig {
     /// The book is spread evenly from this long after the creation to this long before the cutoff.
     pub const BIDDING_MARGIN_S: f64 = 1.4;
+
+    /// Selects `ladder_percent` of the bidders evenly.
+    pub fn sends_ladders(&self, bidder_index: u32) -> bool {
+        let count_senders = |count| (f64::from(count) * self.ladder_percent / 100.0).ceil();
+        count_senders(bidder_index + 1) > count_senders(bidder_index)
+    }
+
+    /// Leaves room for the two empty ladders of a probe, and for the other fields.
+    fn get_max_ladder_count(&self) -> usize {
+        let size = find_padded_size(self.bids_per_bidder as usize).expect("validated before");
+        let ladder_bytes = get_ladder_payload_bytes(size) + 40;
+        ((MAX_TRANSACTION_BYTES - 512) / ladder_bytes).min(MAX_LADDERS_PER_TRANSACTION - 2)
+    }
 
     pub(super) fn validate(&self, scenario: &Scenario) -> Result<(), ScenarioError> {
         let (max_notice_s, account_count) =
@@ -81,6 +101,12 @@ impl SealedAuctionConfig {
         }
         check_range("sealed_auctions.last_second_percent", self.last_second_percent, 0.0, 100.0)?;
         check_range("sealed_auctions.gateway_percent", self.gateway_percent, 0.0, 100.0)?;
+        check_range("sealed_auctions.ladder_percent", self.ladder_percent, 0.0, 100.0)?;
+        if self.ladder_percent > 0.0 {
+            let (name, max_count) =
+                ("with ladders, sealed_auctions.auction_count", self.get_max_ladder_count());
+            check_range(name, self.auction_count.into(), 1.0, max_count as f64)?;
+        }
         scenario.check_repetition(self.every_s, self.count)?;
         check_range("sealed_auctions.extension_ms", extension_ms, MIN_CUTOFF_NOTICE_MS as f64, 1e9)
     }

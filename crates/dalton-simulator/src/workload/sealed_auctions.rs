@@ -1,16 +1,19 @@
 //! The requests and operations of `[[sealed_auctions]]`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Mutex, OnceLock};
 
 use dalton_sealing::{BidSealer, SEALED_BID_BYTES};
 use dalton_types::{
     AuctionId, AuctionTerms, BidContent, ChainId, ClearingTerms, DEFAULT_OPENING_TIMEOUT_MS,
-    DayCountBasis, Direction, Operation, OutageRule, Pricing, PrivateKey, Proration, SealingKey,
+    DayCountBasis, Direction, Ladder, Operation, OutageRule, Pricing, PrivateKey, Proration,
+    SealingKey, find_padded_size, get_ladder_payload_bytes,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::ladders::{iter_groups, select_auction};
 use super::{Request, convert_cutoff, derive_account_seed};
 use crate::history::{Purpose, ReferenceTime};
 use crate::plan::{Plan, SeededRng, create_rng};
@@ -29,6 +32,7 @@ pub(super) fn list_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> 
         sender,
         recipient: sender,
         size_bytes: 0,
+        has_ladders: false,
         seed: rng.random(),
     };
     let mut requests = Vec::new();
@@ -38,7 +42,8 @@ pub(super) fn list_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> 
         plan.scenario.load.account_count as u32 - plan.scenario.count_probe_accounts();
     // The last bid still reaches its entry validator by the safe lead.
     let last_second_span_s = (1.0 - (plan.get_safe_lead_ms() + 1.0) / 1e3).max(0.0);
-    for (auction, (config, cutoff_s)) in (0..).zip(plan.scenario.iter_sealed_auctions()) {
+    let auctions = plan.scenario.iter_sealed_auctions().zip(iter_groups(plan));
+    for (auction, ((config, cutoff_s), group)) in (0..).zip(auctions) {
         let (creation_s, margin_s) =
             (cutoff_s - config.notice_s, SealedAuctionConfig::BIDDING_MARGIN_S);
         requests.push(create_request(creation_s, auctioneer, Purpose::SealedAuction { auction }));
@@ -46,35 +51,43 @@ pub(super) fn list_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> 
         let count_last_second_bids =
             |count| (f64::from(count) * config.last_second_percent / 100.0) as u32;
         for bid_id in 0..bid_count {
+            let bidder_index = bid_id / config.bids_per_bidder;
+            let has_ladders = config.sends_ladders(bidder_index);
+            let is_first = bid_id.is_multiple_of(config.bids_per_bidder);
+            if has_ladders && !(is_first && select_auction(&group, bidder_index) == auction) {
+                continue;
+            }
             let fraction = f64::from(bid_id) / f64::from(bid_count);
             let early_s = creation_s + margin_s + fraction * (config.notice_s - 2.0 * margin_s);
             let last_second_s = cutoff_s - 1.0 + fraction * last_second_span_s;
             // The bids of the last second are evenly spread over the book. Every second one amends.
-            let rank = count_last_second_bids(bid_id);
-            let send_times_s = match (count_last_second_bids(bid_id + 1) > rank, rank % 2) {
+            let index = if has_ladders { bidder_index } else { bid_id };
+            let rank = count_last_second_bids(index);
+            let send_times_s = match (count_last_second_bids(index + 1) > rank, rank % 2) {
                 (false, _) => &[early_s][..],
                 (true, 0) => &[last_second_s],
                 (true, _) => &[early_s, last_second_s],
             };
-            let bidder = auctioneer + 1 + bid_id / config.bids_per_bidder;
+            let bidder = auctioneer + 1 + bidder_index;
             let gateway = gateways.choose(&mut gateway_rng).copied();
             let gateway =
                 gateway.filter(|_| gateway_rng.random_bool(config.gateway_percent / 100.0));
             requests.extend(send_times_s.iter().zip(1..).map(|(&send_s, version)| {
                 let purpose = Purpose::SealedBid { auction, bid_id, version };
                 let request = create_request(send_s, bidder, purpose);
-                Request { client: gateway.unwrap_or(request.client), ..request }
+                Request { client: gateway.unwrap_or(request.client), has_ladders, ..request }
             }));
         }
         for &lead_ms in &config.leads_ms {
             let send_at = convert_cutoff(origin, cutoff_s).add_ms(-f64::from(lead_ms));
             let purpose = Purpose::SealedProbeBid { auction, lead_ms };
             for (client, bidder) in plan.iter_probe_clients().zip(first_probe_account..) {
-                requests.push(Request {
-                    send_at,
-                    client,
-                    ..create_request(cutoff_s, bidder, purpose)
-                });
+                let probe_index = bidder - first_probe_account;
+                let has_ladders = config.sends_ladders(probe_index);
+                if !has_ladders || select_auction(&group, probe_index) == auction {
+                    let request = create_request(cutoff_s, bidder, purpose);
+                    requests.push(Request { send_at, client, has_ladders, ..request });
+                }
             }
         }
     }
@@ -82,7 +95,9 @@ pub(super) fn list_requests(plan: &Plan, origin: ReferenceTime) -> Vec<Request> 
 }
 
 pub(super) struct SealedAuctionFactory {
-    config: SealedAuctionConfig,
+    pub config: SealedAuctionConfig,
+    /// The indexes of the auctions of the same table and cutoff.
+    pub group: Range<u32>,
     pub id: AuctionId,
     pub sealing_key: OnceLock<SealingKey>,
     /// By bidder. Each costs a pairing.
@@ -90,9 +105,10 @@ pub(super) struct SealedAuctionFactory {
 }
 
 impl SealedAuctionFactory {
-    pub fn new(config: &SealedAuctionConfig, cutoff_s: f64) -> Self {
+    pub fn new(config: &SealedAuctionConfig, cutoff_s: f64, group: Range<u32>) -> Self {
         Self {
             config: SealedAuctionConfig { cutoff_s, ..config.clone() },
+            group,
             id: AuctionId::ZERO,
             sealing_key: OnceLock::new(),
             sealers: Mutex::default(),
@@ -146,19 +162,56 @@ impl SealedAuctionFactory {
         (bid_id, version): (u32, u32),
         rng: &mut SeededRng,
     ) -> Operation {
+        let plaintext = draw_content(rng).to_plaintext();
+        let payload = self.use_sealer(plan, chain_id, bidder, |sealer| {
+            sealer.seal_bid_with_nonce(bid_id, version, &plaintext, rng.random())
+        });
+        let payload = payload.unwrap_or_else(|| vec![0; SEALED_BID_BYTES]);
+        Operation::Bid { auction_id: self.id, bid_id, version, payload }
+    }
+
+    /// The ladder is malformed if the auction's sealing key is not known yet.
+    pub fn create_ladder(
+        &self,
+        plan: &Plan,
+        chain_id: ChainId,
+        bidder: u32,
+        version: u32,
+        steps: &[BidContent],
+        rng: &mut SeededRng,
+    ) -> Ladder {
+        let size = find_padded_size(steps.len()).expect("bids_per_bidder is validated");
+        let sealed = self.use_sealer(plan, chain_id, bidder, |sealer| {
+            sealer.seal_ladder_with_nonce(version, steps, rng.random()).ok()
+        });
+        sealed.flatten().unwrap_or_else(|| Ladder {
+            auction_id: self.id,
+            version,
+            payload: vec![0; get_ladder_payload_bytes(size)],
+        })
+    }
+
+    /// Returns `None` if the auction's sealing key is not known yet.
+    fn use_sealer<T>(
+        &self,
+        plan: &Plan,
+        chain_id: ChainId,
+        bidder: u32,
+        seal_payload: impl FnOnce(&BidSealer) -> T,
+    ) -> Option<T> {
         let mut sealers = self.sealers.lock().expect("no holder of the lock panics");
         if !sealers.contains_key(&bidder) {
             let private_key = PrivateKey::from_seed(&derive_account_seed(plan, bidder as usize));
             let create_sealer = |key| BidSealer::new(&private_key, chain_id, self.id, key).ok();
             sealers.extend(self.sealing_key.get().and_then(create_sealer).map(|it| (bidder, it)));
         }
-        let content = BidContent {
-            amount_cents: rng.random_range(1..20) * LOT_CENTS,
-            rate_ppm: Some(10 * rng.random_range(4200..4300)),
-        };
-        let payload = sealers.get(&bidder).map_or(vec![0; SEALED_BID_BYTES], |sealer| {
-            sealer.seal_bid_with_nonce(bid_id, version, &content.to_plaintext(), rng.random())
-        });
-        Operation::Bid { auction_id: self.id, bid_id, version, payload }
+        sealers.get(&bidder).map(seal_payload)
+    }
+}
+
+pub(super) fn draw_content(rng: &mut SeededRng) -> BidContent {
+    BidContent {
+        amount_cents: rng.random_range(1..20) * LOT_CENTS,
+        rate_ppm: Some(10 * rng.random_range(4200..4300)),
     }
 }

@@ -3,8 +3,8 @@
 use dalton_sealing::BidSealer;
 use dalton_types::{
     AuctionPhase, AuctionTerms, BidContent, ClearingTerms, CreditLimit, DEFAULT_OPENING_TIMEOUT_MS,
-    DayCountBasis, Direction, LoanStatus, MIN_CUTOFF_NOTICE_MS, Operation, OutageRule, Pricing,
-    Proration, PublicKey, SealedAuction, Timestamp,
+    DayCountBasis, Digest, Direction, LoanStatus, MIN_CUTOFF_NOTICE_MS, Operation, OutageRule,
+    Pricing, Proration, PublicKey, SealedAuction, Timestamp,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -12,6 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::accounts::MEMBER_BALANCE_CENTS;
 use super::{Draw, OperationLoad};
 use crate::history::ReferenceTime;
+use crate::plan::SeededRng;
 
 const LOT_CENTS: u64 = 100;
 const BIDDER_LIST: u32 = 0;
@@ -33,6 +34,7 @@ impl OperationLoad {
         let auction = open_auctions.choose(&mut self.rng).copied();
         let canceller = auction.filter(|_| self.rng.random()).map(|it| it.summary.auctioneer);
         let controller = canceller.unwrap_or(self.administrator);
+        let ladder_share = self.config.ladder_percent / 100.0;
         Some(match self.rng.random_range(0..200) {
             0 if !is_quiet => (self.administrator, Operation::HaltMarket {}),
             1..3 if !is_quiet => {
@@ -57,6 +59,10 @@ impl OperationLoad {
                 (member, Operation::SetCreditLimits { bidder_list: BIDDER_LIST, limits })
             }
             50..75 => self.draw_repayment(member)?,
+            // Without ladders, this draws nothing.
+            _ if ladder_share > 0.0 && self.rng.random_bool(ladder_share) => {
+                self.draw_ladders(&open_auctions)?
+            }
             _ => self.draw_bid(&auction?)?,
         })
     }
@@ -131,10 +137,7 @@ impl OperationLoad {
                 Operation::WithdrawBid { auction_id, bid_id, version },
             ));
         }
-        let content = BidContent {
-            amount_cents: rng.random_range(1..50) * LOT_CENTS,
-            rate_ppm: Some(10 * rng.random_range(4200..4205)),
-        };
+        let content = draw_content(rng);
         let chain_id = self.observer.get_context().chain_id;
         let sealer =
             BidSealer::new(&bidder.private_key, chain_id, auction_id, &auction.sealing_key);
@@ -147,6 +150,29 @@ impl OperationLoad {
         Some((bidder.public_key, Operation::Bid { auction_id, bid_id, version, payload }))
     }
 
+    /// Returns ladders for some of `auctions`. They can be empty, stale or have an equal version.
+    fn draw_ladders(&mut self, auctions: &[SealedAuction]) -> Option<Draw> {
+        let (rng, ledger) = (&mut self.rng, &self.observer.ledger);
+        let (bidder, chain_id) = (self.members.choose(rng)?, self.observer.get_context().chain_id);
+        let mut ladders = Vec::new();
+        for SealedAuction { summary, sealing_key, .. } in auctions {
+            if !ladders.is_empty() && rng.random() {
+                continue;
+            }
+            let stored =
+                ledger.list_stored_bids_at(summary.id, &bidder.public_key, ledger.get_height());
+            let last_version = stored.ok()?.iter().map(|bid| bid.version).max().unwrap_or(1);
+            let version = (last_version + rng.random_range(0..4)).saturating_sub(1);
+            let step_count = rng.random_range(0..=MAX_BID_COUNT + 1);
+            let steps = Vec::from_iter((0..step_count).map(|_| draw_content(rng)));
+            let sealer = BidSealer::new(&bidder.private_key, chain_id, summary.id, sealing_key);
+            ladders.push(sealer.ok()?.seal_ladder_with_nonce(version, &steps, rng.random()).ok()?);
+        }
+        let salt_seed = Digest(rng.random());
+        (!ladders.is_empty())
+            .then_some((bidder.public_key, Operation::ReplaceLadders { salt_seed, ladders }))
+    }
+
     fn draw_repayment(&mut self, member: PublicKey) -> Option<Draw> {
         let ledger = &self.observer.ledger;
         let loans = ledger.list_loans_at(&member, None, usize::MAX, ledger.get_height()).ok()?;
@@ -155,5 +181,12 @@ impl OperationLoad {
         let part_cents = self.rng.random_range(0..=loan.principal_cents);
         let principal_cents = self.rng.random_bool(0.7).then_some(part_cents);
         Some((loan.borrower, Operation::RepayLoan { loan_id: loan.id, principal_cents }))
+    }
+}
+
+fn draw_content(rng: &mut SeededRng) -> BidContent {
+    BidContent {
+        amount_cents: rng.random_range(1..50) * LOT_CENTS,
+        rate_ppm: Some(10 * rng.random_range(4200..4205)),
     }
 }
