@@ -7,6 +7,7 @@
 mod bottleneck;
 mod conditions;
 mod links;
+mod policer;
 mod source_clock;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ pub use conditions::{
     MTU_RANGE_BYTES,
 };
 pub use links::{Links, REORDER_DELAY};
+pub use policer::Policer;
 pub use source_clock::{ClockStep, SourceClockEmulation};
 pub use topology::{MAX_ROUND_TRIP_MS, Topology, TopologyError};
 

@@ -16,6 +16,7 @@ pub enum LinkFault {
     Delay { from: ValidatorMask, to: ValidatorMask, delay_ns: i64 },
     PacketLoss { validators: ValidatorMask, loss_ppm: u32 },
     BandwidthLimit { validators: ValidatorMask, kbit_per_s: u32 },
+    PacketLimit { validators: ValidatorMask, packets_per_s: u32 },
 }
 
 /// A fault that only the simulator has.
@@ -140,7 +141,8 @@ impl FaultState {
             }
             LinkFault::Delay { .. }
             | LinkFault::PacketLoss { .. }
-            | LinkFault::BandwidthLimit { .. } => false,
+            | LinkFault::BandwidthLimit { .. }
+            | LinkFault::PacketLimit { .. } => false,
         })
     }
 
@@ -186,6 +188,17 @@ impl FaultState {
         self.link_faults.iter().filter_map(find_limit).reduce(f64::min)
     }
 
+    /// Returns the lowest packet rate that a fault gives `sender`.
+    pub fn find_packets_per_s(&self, sender: ValidatorIndex) -> Option<u32> {
+        let find_limit = |fault: &LinkFault| match *fault {
+            LinkFault::PacketLimit { validators, packets_per_s } if validators.contains(sender) => {
+                Some(packets_per_s)
+            }
+            _ => None,
+        };
+        self.link_faults.iter().filter_map(find_limit).min()
+    }
+
     /// Returns the running members of `candidates` that hold a quorum and reach each other in
     /// both directions. No path leaves and re-enters a side of a partition, so no relay can help.
     pub fn find_connected_quorum(
@@ -201,7 +214,8 @@ impl FaultState {
             LinkFault::Partition { validators, .. } => connected - validators,
             LinkFault::Delay { .. }
             | LinkFault::PacketLoss { .. }
-            | LinkFault::BandwidthLimit { .. } => connected,
+            | LinkFault::BandwidthLimit { .. }
+            | LinkFault::PacketLimit { .. } => connected,
         });
         plan.is_quorum(connected).then_some(connected)
     }
@@ -367,6 +381,10 @@ impl FaultSchedule {
                 let (validators, kbit_per_s) =
                     (select(validators), (bandwidth_mbit_per_s * 1e3).round() as u32);
                 FaultEvent::AddLinkFault(LinkFault::BandwidthLimit { validators, kbit_per_s })
+            }
+            FaultKind::PacketLimit { validators, packets_per_s } => {
+                let (validators, packets_per_s) = (select(validators), *packets_per_s);
+                FaultEvent::AddLinkFault(LinkFault::PacketLimit { validators, packets_per_s })
             }
             FaultKind::ClockStep { validators, step_ms } => FaultEvent::StepClock {
                 validators: select(validators),

@@ -375,6 +375,7 @@ impl Plan {
                 | FaultKind::Partition { validators, .. }
                 | FaultKind::PacketLoss { validators, .. }
                 | FaultKind::BandwidthLimit { validators, .. }
+                | FaultKind::PacketLimit { validators, .. }
                 | FaultKind::ClockStep { validators, .. } => vec![validators],
                 FaultKind::Delay { from, to, .. } => vec![from, to],
                 FaultKind::Heal {} | FaultKind::RollingRestart {} | FaultKind::Restake { .. } => {

@@ -124,3 +124,27 @@ fn known_issue_a_burst_on_very_slow_links_expires_accepted_transfers() {
     assert!(certified_count >= 1000, "certified_count is {certified_count}, which is below 1000");
     assert!(expired_count == 0, "{expired_count} accepted transfers expired");
 }
+
+#[test]
+fn a_packet_limit_drops_the_excess_until_it_ends() {
+    let count_delivered_per_s = |validators: &str, faults: &str| {
+        let report = simulate_text(&format!(
+            "duration_s = 2
+             validators = {{ {validators} }}
+             network.topology = 'reference'
+             faults = [{faults}]"
+        ));
+        let delivered_share = 1.0 - report.resources.dropped_packet_percent.unwrap() / 100.0;
+        report.resources.validator_sent_packets_per_s.unwrap() * delivered_share
+    };
+    let create_fault = |period| {
+        format!("{{ kind = 'packet_limit', validators = 'all', packets_per_s = 100, {period} }}")
+    };
+    for delivered_per_s in [
+        count_delivered_per_s("packets_per_s = 100", ""),
+        count_delivered_per_s("packets_per_s = 9000", &create_fault("at_s = 0, duration_s = 2")),
+    ] {
+        assert!((70.0..=103.0).contains(&delivered_per_s), "{delivered_per_s}");
+    }
+    assert!(count_delivered_per_s("", &create_fault("at_s = -2, duration_s = 0.5")) > 150.0);
+}

@@ -15,7 +15,7 @@ use dalton_node::{NodeConfig, ReadAccess, SourceClockEmulation};
 use dalton_node_archive::ArchiveConfig;
 use dalton_simulator::byzantine::find_chain_name;
 use dalton_simulator::plan::Plan;
-use dalton_simulator::scenario::{Scenario, ScenarioError};
+use dalton_simulator::scenario::{FaultKind, Scenario, ScenarioError};
 use dalton_testnet::{Layout, TestnetSpec};
 use dalton_types::{GenesisAccount, ValidatorIndex};
 use serde::{Deserialize, Serialize};
@@ -113,6 +113,9 @@ impl RunFile {
         }
         ensure!(!plan.has_liars_by_leader_order(), "only `simulate` has first_leaders");
         ensure!(scenario.operations.is_none(), "only `simulate` has [operations]");
+        let has_packet_limit = scenario.validators.packets_per_s.is_some()
+            || scenario.faults.iter().any(|it| matches!(it.kind, FaultKind::PacketLimit { .. }));
+        ensure!(!has_packet_limit, "only `simulate` has packets_per_s");
         spec.chain_name = find_chain_name(plan, spec.create_genesis());
         let load = &scenario.load;
         ensure!(

@@ -118,7 +118,8 @@ impl FaultTimeline {
                     end
                 }
                 LinkFault::PacketLoss { validators, .. }
-                | LinkFault::BandwidthLimit { validators, .. } => validators,
+                | LinkFault::BandwidthLimit { validators, .. }
+                | LinkFault::PacketLimit { validators, .. } => validators,
                 LinkFault::Partition { .. } => ValidatorMask::EMPTY,
             };
         }

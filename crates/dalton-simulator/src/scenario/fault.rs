@@ -44,7 +44,7 @@ pub enum FaultKind {
         #[serde(default)]
         direction: Direction,
     },
-    /// Ends every partition, extra delay, packet loss and bandwidth limit.
+    /// Ends every partition, extra delay, packet loss, bandwidth limit and packet limit.
     Heal {},
     /// Adds one-way delay to every link from one of `from` to one of `to`.
     Delay {
@@ -62,6 +62,11 @@ pub enum FaultKind {
     BandwidthLimit {
         validators: Selector,
         bandwidth_mbit_per_s: f64,
+    },
+    /// Drops what each of `validators` sends beyond this rate. Only the simulator has it.
+    PacketLimit {
+        validators: Selector,
+        packets_per_s: u32,
     },
     ClockStep {
         validators: Selector,

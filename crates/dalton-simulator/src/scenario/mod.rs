@@ -164,6 +164,8 @@ pub struct ValidatorsConfig {
     pub bandwidth_mbit_per_s: Option<f64>,
     /// In the simulator, a sent packet that would wait longer for `bandwidth_mbit_per_s` is dropped.
     pub egress_queue_ms: f64,
+    /// In the simulator, a policer drops the packets that a validator sends beyond this rate.
+    pub packets_per_s: Option<u32>,
     /// Confines the validators of a machine to this many of its CPUs, which they share.
     pub cpu_count: Option<usize>,
     /// This many views from the first have a Byzantine leader.
@@ -191,6 +193,7 @@ impl Default for ValidatorsConfig {
             max_execution_ms: 0.0,
             bandwidth_mbit_per_s: None,
             egress_queue_ms: defaults::EGRESS_QUEUE_MS,
+            packets_per_s: None,
             cpu_count: None,
             byzantine_leader_count: 0,
             first_leader: Selector::All,

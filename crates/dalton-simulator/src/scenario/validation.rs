@@ -29,6 +29,10 @@ pub(super) fn check_bandwidth(key: &'static str, mbit_per_s: Option<f64>) -> Out
     mbit_per_s.map_or(Ok(()), |value| check_range(key, value, 1.0, 1e6))
 }
 
+fn check_packet_rate(key: &'static str, packets_per_s: Option<u32>) -> Outcome {
+    packets_per_s.map_or(Ok(()), |value| check_range(key, value.into(), 1.0, 1e8))
+}
+
 fn check_condition(condition: bool, message: &str) -> Outcome {
     condition.then_some(()).ok_or_else(|| ScenarioError::Invalid(message.to_owned()))
 }
@@ -86,6 +90,7 @@ impl Scenario {
         check_range("validators.cpu_count", validators.cpu_count.unwrap_or(1) as f64, 1.0, 1024.0)?;
         check_bandwidth("validators.bandwidth_mbit_per_s", validators.bandwidth_mbit_per_s)?;
         check_range("validators.egress_queue_ms", validators.egress_queue_ms, 1.0, MAX_DELAY_MS)?;
+        check_packet_rate("validators.packets_per_s", validators.packets_per_s)?;
         self.network.validate()?;
         for clock in &self.clocks {
             check_spread("clocks.offset_ms", clock.offset_ms, MAX_CLOCK_ERROR_MS)?;
@@ -212,6 +217,9 @@ impl Scenario {
                 }
                 FaultKind::BandwidthLimit { bandwidth_mbit_per_s, .. } => {
                     check_bandwidth("faults.bandwidth_mbit_per_s", Some(bandwidth_mbit_per_s))?;
+                }
+                FaultKind::PacketLimit { packets_per_s, .. } => {
+                    check_packet_rate("faults.packets_per_s", Some(packets_per_s))?;
                 }
                 FaultKind::ClockStep { step_ms, .. } => {
                     let limit_ms = MAX_CLOCK_ERROR_MS;

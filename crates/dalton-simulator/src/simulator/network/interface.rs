@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dalton_emulation::{Bottleneck, Links, PACKET_HEADER_BYTES};
+use dalton_emulation::{Bottleneck, Links, PACKET_HEADER_BYTES, Policer};
 use dalton_types::ValidatorIndex;
 use rand::RngExt;
 
@@ -22,6 +22,8 @@ pub struct TrafficCounts {
 pub struct NetworkInterface {
     index: ValidatorIndex,
     links: Links,
+    policer: Policer,
+    packets_per_s: Option<u32>,
     egress: Bottleneck,
     ingress: Bottleneck,
     pub counts: TrafficCounts,
@@ -43,6 +45,8 @@ impl NetworkInterface {
         let mut interface = Self {
             index,
             links: Links::from_seed(seed),
+            policer: Policer::default(),
+            packets_per_s: None,
             egress: Bottleneck { max_queue_delay, ..Bottleneck::default() },
             ingress: Bottleneck::default(),
             counts: TrafficCounts::default(),
@@ -52,6 +56,11 @@ impl NetworkInterface {
     }
 
     pub fn update_links(&mut self, world: &World) {
+        let limits = [
+            world.plan.scenario.validators.packets_per_s,
+            world.faults.find_packets_per_s(self.index),
+        ];
+        self.packets_per_s = limits.into_iter().flatten().min();
         for peer in world.plan.get_all().iter_indexes() {
             let result = self.links.set_conditions(world.describe_link(self.index, peer));
             result.expect("Plan::new has checked the network and the faults");
@@ -104,6 +113,9 @@ impl NetworkInterface {
         size_bytes: usize,
         world: &World,
     ) -> Option<Duration> {
+        if !self.policer.admit_packet(now, self.packets_per_s) {
+            return None;
+        }
         let bandwidth = world.plan.scenario.validators.bandwidth_mbit_per_s;
         let departure = self.egress.enqueue_packet(now, size_bytes, bandwidth)?;
         match &world.uplinks[world.plan.get_region(self.index)] {
