@@ -19,6 +19,7 @@ mod steering;
 mod task;
 mod usage;
 
+pub use atomic_instant::AtomicInstant;
 pub use bid_waits::{BidWait, BidWaits};
 pub use budget::{Reservation, SharedBudget};
 pub use fair_queue::{FairQueue, QueueItem};

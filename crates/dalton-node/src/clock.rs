@@ -6,8 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use dalton_network::RawInstant;
 use dalton_node_runtime::{Mailbox, NodeError, Poll, ThreadGroup, ThreadPriority};
+use dalton_queues::CloseDeadlines;
 use dalton_types::{ClockReading, MonotonicTime, SourceTime};
-use dalton_validator::{Event, count_retry_periods};
+use dalton_validator::Event;
 
 use crate::SourceClockEmulation;
 use crate::clock_error_bound::read_cached_error_bound_ns;
@@ -117,38 +118,6 @@ fn read_host_clocks() -> (RawInstant, SystemTime) {
     }
 }
 
-/// When the close thread reads the clock.
-#[derive(Default)]
-struct CloseDeadlines {
-    next_deadline: Option<MonotonicTime>,
-    /// For the cutoffs' closes after `next_deadline`, which no repetition of that would meet.
-    cutoff_deadlines: Vec<MonotonicTime>,
-    interval: Duration,
-    last_read_at: MonotonicTime,
-}
-
-impl CloseDeadlines {
-    /// No reading is used while voting pauses, so a past deadline is due again once it resumes.
-    fn set_deadline(&mut self, deadline: Option<MonotonicTime>, has_resumed: bool) {
-        self.next_deadline = deadline;
-        if has_resumed {
-            self.last_read_at = MonotonicTime(0);
-        }
-    }
-
-    /// Returns the first deadline after the last reading. A deadline repeats at a divisor of the block
-    /// interval, so that a protocol thread with a longer backlog than that still misses no regular close.
-    fn find_deadline(&mut self) -> Option<MonotonicTime> {
-        let deadline = self.next_deadline.as_mut()?;
-        if *deadline <= self.last_read_at {
-            let interval_ns = self.interval.as_nanos() as u64;
-            deadline.0 += (self.last_read_at.0 - deadline.0 + 1).next_multiple_of(interval_ns);
-        }
-        let cutoff_deadlines = self.cutoff_deadlines.iter().filter(|&&it| it > self.last_read_at);
-        cutoff_deadlines.copied().chain([*deadline]).min()
-    }
-}
-
 /// Arms the close thread. That thread does nothing else, so that no other work can delay the clock
 /// reading that the validator signs.
 pub(crate) struct CloseTimer {
@@ -192,13 +161,8 @@ impl CloseTimer {
     ) {
         let previous = std::mem::replace(&mut self.armed_deadline, deadline);
         if previous != deadline {
-            // While voting pauses, the deadline is absent or that of a later cutoff.
-            let has_resumed = previous.is_none_or(|previous| deadline < Some(previous));
             self.mailbox.update_state(|deadlines| {
-                deadlines.set_deadline(deadline, has_resumed);
-                cutoff_deadlines.clone_into(&mut deadlines.cutoff_deadlines);
-                deadlines.interval =
-                    Duration::from_millis(interval_ms) / count_retry_periods(interval_ms) as u32;
+                deadlines.replace_deadline(previous, deadline, cutoff_deadlines, interval_ms)
             });
         }
     }
@@ -207,44 +171,6 @@ impl CloseTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_close_deadline_repeats_until_it_is_replaced() {
-        let mut deadlines = CloseDeadlines {
-            next_deadline: Some(MonotonicTime(1000)),
-            interval: Duration::from_nanos(150),
-            ..Default::default()
-        };
-        for (read_ns, expected_ns) in [(999, 1000), (1000, 1150), (1151, 1300), (1600, 1750)] {
-            deadlines.last_read_at = MonotonicTime(read_ns);
-            assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
-        }
-    }
-
-    #[test]
-    fn each_cutoff_deadline_is_due_once_between_the_repetitions() {
-        let mut deadlines = CloseDeadlines {
-            next_deadline: Some(MonotonicTime(1000)),
-            cutoff_deadlines: [1210, 1260, 1420].map(MonotonicTime).to_vec(),
-            interval: Duration::from_nanos(150),
-            last_read_at: MonotonicTime(0),
-        };
-        for expected_ns in [1000, 1150, 1210, 1260, 1300, 1420, 1450] {
-            assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
-            deadlines.last_read_at = MonotonicTime(expected_ns);
-        }
-    }
-
-    #[test]
-    fn a_past_close_deadline_is_due_once_when_voting_resumes() {
-        let interval = Duration::from_nanos(150);
-        let mut deadlines = CloseDeadlines { interval, ..Default::default() };
-        for (has_resumed, expected_ns) in [(true, 1000), (false, 1750)] {
-            deadlines.last_read_at = MonotonicTime(1630);
-            deadlines.set_deadline(Some(MonotonicTime(1000)), has_resumed);
-            assert_eq!(deadlines.find_deadline(), Some(MonotonicTime(expected_ns)));
-        }
-    }
 
     #[test]
     fn a_converted_deadline_is_never_early_under_drift() {

@@ -5,6 +5,7 @@ use std::time::Instant;
 use dalton_network::{InboundPermit, Network, NetworkSender};
 use dalton_node_runtime::{LogThrottle, NodeError};
 use dalton_node_setup::Membership;
+use dalton_queues::SendBuffer;
 use dalton_storage::{PendingSync, Storage};
 use dalton_types::{
     ClockReading, MAX_VALIDATOR_COUNT, Refusal, Transaction, ValidatorMask, ValidatorStatus,
@@ -18,13 +19,12 @@ use crate::catch_up::{CatchUpRequest, CatchUpServer};
 use crate::clock::CloseTimer;
 use crate::execution::ExecutionWorker;
 use crate::health::{HealthMonitor, get_history_start};
-use crate::inbox::{Inbox, Queues};
+use crate::inbox::{Inbox, Round};
 use crate::metrics::CommitMetrics;
 use crate::opening::OpeningWorkers;
 use crate::pruning::{Pruning, is_needed_for_pruning};
 use crate::recent_blocks::RecentBlocks;
 use crate::sealing::SealingWorkers;
-use crate::send_buffer::SendBuffer;
 use crate::state_writer::StateWriter;
 use crate::sync::SyncInbox;
 use crate::verification::Verification;
@@ -60,7 +60,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn run_until_stopped(mut self) -> Result<(), NodeError> {
-        let mut round = Queues::default();
+        let mut round = Round::default();
         self.report_configurations()?;
         while self.inbox.take_round(&mut round, self.get_deadline()) {
             // Events precede timers, so that a timeout does not fire while its vote is queued.
@@ -87,7 +87,7 @@ impl Driver {
                 return Err(self.stop_for_release(release));
             }
             self.serve_clients(&mut round)?;
-            self.send_buffer.flush_frames(&self.sender);
+            self.flush_frames();
             let validator = self.machine.get_validator();
             self.allowance.publish_state(validator);
             let deadline = validator.find_flush_deadline();
@@ -155,14 +155,13 @@ impl Driver {
 
     /// All actions have been executed, so the ledger, the storage and the published blocks are at
     /// one height.
-    fn serve_clients(&mut self, round: &mut Queues) -> Result<(), NodeError> {
+    fn serve_clients(&mut self, round: &mut Round) -> Result<(), NodeError> {
         if round.submissions.is_empty() && round.inspections.is_empty() {
             return Ok(());
         }
         let now = self.clock.read_clocks();
         for submission in round.submissions.drain(..) {
-            let auction_ids =
-                Vec::from_iter(submission.transaction.get_body().operation.iter_bid_auctions());
+            let auction_ids = Vec::from_iter(submission.iter_bid_auctions());
             let admission_result = self.admit_transaction(now, submission.transaction);
             if let AdmissionResult::Refused(refusal) = &admission_result {
                 self.inbox.report_refusal(auction_ids, submission.received_at, refusal);
@@ -220,6 +219,21 @@ impl Driver {
         }
     }
 
+    fn flush_urgent_frames(&mut self) {
+        if self.send_buffer.is_urgent() {
+            self.flush_frames();
+        }
+    }
+
+    fn flush_frames(&mut self) {
+        let frames = self.send_buffer.drain_frames();
+        if frames.len() > 0
+            && let Err(error) = self.sender.multicast_frames(frames)
+        {
+            tracing::error!(%error, "cannot send a peer message");
+        }
+    }
+
     fn execute_actions(&mut self) -> Result<(), NodeError> {
         self.execute_frame_actions(None)
     }
@@ -235,7 +249,7 @@ impl Driver {
                 Action::Broadcast(message) => {
                     let recipients = ValidatorMask::from_count(MAX_VALIDATOR_COUNT);
                     self.send_buffer.add_message(recipients, message);
-                    self.send_buffer.flush_if_urgent(&self.sender);
+                    self.flush_urgent_frames();
                 }
                 Action::CheckBatches(group) => self.verification.queue_group(group),
                 Action::Execute(job) => self.execution.start_job(job),
@@ -290,7 +304,7 @@ impl Driver {
                 Action::Halt { reason } => return Err(NodeError::Halted { reason }),
             }
         }
-        self.send_buffer.flush_if_urgent(&self.sender);
+        self.flush_urgent_frames();
         let validator = self.machine.get_validator();
         self.close_timer.set_deadline(
             self.machine.get_close_deadline(),

@@ -22,7 +22,6 @@ mod peers;
 mod pruning;
 mod recent_blocks;
 mod sealing;
-mod send_buffer;
 mod server;
 mod state_writer;
 mod sync;

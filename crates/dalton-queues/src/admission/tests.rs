@@ -1,21 +1,19 @@
 use std::collections::VecDeque;
 
 use dalton_admission::Origins;
-use dalton_node_runtime::Poll;
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
-use dalton_types::{AuctionId, Operation, Signature};
+use dalton_types::{Operation, Refusal, Signature};
 
 use super::queue::{MAX_GROUP_COST, MAX_VERIFIED_BYTES};
-use crate::verification::tests::RecordingScheme;
-
 use super::*;
+use crate::verification::tests::RecordingScheme;
 
 /// The admission thread's state, at a constant time.
 struct Fixture {
     chain: TestChain,
     origins: Origins,
     now: Instant,
-    queue: Queue,
+    queue: AdmissionQueue,
     scheme: Arc<RecordingScheme>,
     verifier: Verifier,
 }
@@ -66,10 +64,7 @@ impl Fixture {
     }
 
     fn take_group(&mut self, verified_bytes: [usize; 2]) -> Vec<Submission> {
-        match self.queue.take_group(verified_bytes, Duration::ZERO, self.now) {
-            Poll::Ready(group) => group,
-            Poll::Pending(_) => Vec::new(),
-        }
+        self.queue.take_group(verified_bytes, Duration::ZERO, self.now).unwrap_or_default()
     }
 
     /// Empties the queue. Returns the refusals and the size of each verification.

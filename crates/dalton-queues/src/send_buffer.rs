@@ -4,13 +4,15 @@
 //! make a system call for each packet. See `journal/thread-handoffs.md`.
 
 use bytes::Bytes;
-use dalton_network::NetworkSender;
 use dalton_types::{Priority, ValidatorMask};
 use dalton_validator::PeerMessage;
 
+/// The recipients, the priority and the payload.
+pub type OutboundFrame = (ValidatorMask, Priority, Bytes);
+
 #[derive(Default)]
 pub struct SendBuffer {
-    frames: Vec<(ValidatorMask, Priority, Bytes)>,
+    frames: Vec<OutboundFrame>,
     /// The content of the last of `frames`.
     last_message: Option<PeerMessage>,
     has_control_frame: bool,
@@ -35,19 +37,13 @@ impl SendBuffer {
     }
 
     /// Votes and proposals must not wait for the end of a round.
-    pub fn flush_if_urgent(&mut self, network: &NetworkSender) {
-        if self.has_control_frame {
-            self.flush_frames(network);
-        }
+    pub fn is_urgent(&self) -> bool {
+        self.has_control_frame
     }
 
-    pub fn flush_frames(&mut self, network: &NetworkSender) {
-        self.has_control_frame = false;
-        if self.last_message.take().is_some()
-            && let Err(error) = network.multicast_frames(self.frames.drain(..))
-        {
-            tracing::error!(%error, "cannot send a peer message");
-        }
+    pub fn drain_frames(&mut self) -> impl ExactSizeIterator<Item = OutboundFrame> {
+        (self.has_control_frame, self.last_message) = (false, None);
+        self.frames.drain(..)
     }
 }
 

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use dalton_admission::{FairQueue, QueueItem};
-use dalton_node_runtime::Poll;
 
 use super::{MIN_GROUP_INTERVAL, Submission};
 
@@ -33,7 +32,7 @@ fn list_service_steps(total: usize, is_cutoff_near: bool) -> [(usize, usize); 3]
 }
 
 #[derive(Default)]
-pub struct Queue {
+pub struct AdmissionQueue {
     queues: [FairQueue<Submission>; 2],
     pub is_cutoff_near: bool,
     /// Of the ordinary submissions between this queue and the protocol thread, as of the last group.
@@ -44,7 +43,7 @@ pub struct Queue {
     paused_until: Option<Instant>,
 }
 
-impl Queue {
+impl AdmissionQueue {
     pub fn is_paused(&self) -> bool {
         self.paused_until.is_some()
     }
@@ -85,11 +84,11 @@ impl Queue {
         verified_bytes: [usize; 2],
         group_interval: Duration,
         now: Instant,
-    ) -> Poll<Vec<Submission>> {
+    ) -> Option<Vec<Submission>> {
         self.in_progress_bytes = verified_bytes[ORDINARY];
         self.paused_until.take_if(|paused_until| *paused_until <= now);
         if self.is_paused() || self.is_empty() {
-            return Poll::Pending(self.paused_until);
+            return None;
         }
         let (mut group, mut group_cost) = (Vec::new(), 0);
         for (index, max_cost) in list_service_steps(MAX_GROUP_COST, self.is_cutoff_near) {
@@ -120,11 +119,12 @@ impl Queue {
             self.longest_delay = now.saturating_duration_since(received_at);
         }
         self.paused_until = self.is_empty().then(|| now + group_interval);
-        if group.is_empty() {
-            Poll::Pending(Some(now + MIN_GROUP_INTERVAL))
-        } else {
-            Poll::Ready(group)
-        }
+        (!group.is_empty()).then_some(group)
+    }
+
+    /// Returns when to call [`Self::take_group`] again, if it has returned `None` at `now`.
+    pub fn find_retry_time(&self, now: Instant) -> Option<Instant> {
+        self.paused_until.or((!self.is_empty()).then(|| now + MIN_GROUP_INTERVAL))
     }
 
     fn is_empty(&self) -> bool {
