@@ -18,6 +18,7 @@ fn omitted_keys_keep_their_values() {
     assert!(validators.verify_all_signatures);
     assert_eq!((validators.max_execution_ms, validators.fsync_latency_ms), (0.0, 0.0));
     assert_eq!((validators.bandwidth_mbit_per_s, validators.egress_queue_ms), (None, 100.0));
+    assert_eq!((validators.cpu_slowdown, validators.packets_per_s), (0.0, None));
     assert_eq!((load.expiry_ms, load.account_count, load.zipf_skew), (30_000, 1000, 1.0));
     let text =
         "[[sealed_auctions]]\ncutoff_s = 5\n[operations]\ntx_per_s = 1\nupdate_interval_s = 1";

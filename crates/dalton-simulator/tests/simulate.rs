@@ -574,3 +574,49 @@ fn known_issue_a_bid_is_late_if_its_three_recipients_are_byzantine() {
     let late_count = report.missed_bid_count.unwrap();
     assert!(late_count == 0, "{late_count} bids that no honest validator accepted are late");
 }
+
+const CPU_MODEL_PATH: &str = "../../scenarios/tests/peaks/cpu-model.toml";
+
+#[test]
+fn cpu_model_bounds_the_protocol_thread_in_a_peak_of_bids() {
+    let scenario = read_scenario(Path::new(CPU_MODEL_PATH));
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 1..2), &[]);
+}
+
+/// 10,000 signatures per second take over 0.1 cores at a slowdown of 1.
+#[test]
+fn cpu_model_delays_commits_once_the_work_exceeds_the_cores() {
+    let measure_latency_ms = |cpu_slowdown: u32, core_count: u32| {
+        let text = format!(
+            "warm_up_s = 0
+             duration_s = 2
+             validators = {{ cpu_slowdown = {cpu_slowdown}, cores_per_validator = {core_count} }}
+             load = {{ tx_per_s = 10_000, account_count = 10_000, zipf_skew = 0 }}"
+        );
+        let report = simulate_seeds(&Scenario::parse(&text).unwrap(), 1..2).remove(0);
+        let used_cores = report.resources.validator_cpu_cores.unwrap();
+        assert!((0.1..=core_count.into()).contains(&used_cores), "{report}");
+        report.latency_p99_ms.unwrap()
+    };
+    let latencies_ms = [(1, 1), (5, 8), (5, 1)].map(|it| measure_latency_ms(it.0, it.1));
+    assert!(latencies_ms[0] < 300.0 && latencies_ms[1] < 400.0, "{latencies_ms:?}");
+    assert!(latencies_ms[2] > 2.0 * latencies_ms[1], "{latencies_ms:?}");
+}
+
+#[test]
+fn cpu_model_replays_exactly_with_any_thread_count() {
+    let path = Path::new("../../scenarios/tests/small/combined-attacks.toml");
+    let mut scenario = read_resized_scenario(path, 34);
+    (scenario.validators.cpu_slowdown, scenario.network.loss_percent) = (1.5, 1.0);
+    let expected = record_run(&scenario, 1, 1);
+    assert!(expected.0.certified_count > 0);
+    assert!(expected.0.resources.protocol_busy_max_percent > Some(0.0));
+    assert_eq!(record_run(&scenario, 1, 6), expected);
+}
+
+#[test]
+fn cpu_model_passes_the_first_seeds_of_chaos() {
+    let mut scenario = read_scenario(Path::new("../../scenarios/chaos.toml"));
+    scenario.validators.cpu_slowdown = 1.0;
+    assert_only_allowed_failures(&simulate_seeds(&scenario, 0..12), &[]);
+}

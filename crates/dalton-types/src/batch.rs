@@ -1,11 +1,13 @@
 //! Batches: the transactions that one validator flushed at one time.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::work::{Work, count_work};
 use crate::{
     BlockBatch, ChainContext, ChainId, ConfigurationChange, Digest, Domain, Evidence, Operation,
     Parameters, RulesVersion, Signable, Signature, SignatureCheck, Timestamp, Transaction,
@@ -15,15 +17,12 @@ use crate::{
 /// The furthest that a batch's flush time may lie after the time of its block.
 pub const MAX_FLUSH_LEAD_MS: u64 = 1000;
 
-/// Ids sort by owner, then in flush order.
 #[derive(
     Clone,
     Copy,
     Debug,
     PartialEq,
     Eq,
-    PartialOrd,
-    Ord,
     Hash,
     BorshSerialize,
     BorshDeserialize,
@@ -40,9 +39,29 @@ pub struct BatchId {
     pub digest: Digest,
 }
 
+/// Ids sort by owner, then in flush order.
+impl Ord for BatchId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        count_work(Work::BatchIdComparisons, 1);
+        (self.owner.cmp(&other.owner))
+            .then_with(|| self.flush_ms.cmp(&other.flush_ms))
+            .then_with(|| self.size_bytes.cmp(&other.size_bytes))
+            .then_with(|| self.digest.cmp(&other.digest))
+    }
+}
+
+impl PartialOrd for BatchId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 impl BatchId {
     /// Returns whether no block at or after `block_time_ms` can hold the batch.
     pub fn is_expired_at(&self, block_time_ms: Timestamp, parameters: &Parameters) -> bool {
+        count_work(Work::BatchIdTests, 1);
         self.flush_ms.add_ms(parameters.get_batch_lifetime_ms()) <= block_time_ms
     }
 
@@ -108,6 +127,8 @@ impl Batch {
     /// Returns the transactions, signatures unchecked, or `None` if one has an invalid format.
     pub fn decode_transactions(&self, chain_id: ChainId) -> Option<Arc<[Transaction]>> {
         let transactions = Transaction::decode_all(&self.payload).ok()?;
+        count_work(Work::DecodedBytes, self.payload.len());
+        count_work(Work::DecodedTransactions, transactions.len());
         let is_well_formed =
             transactions.iter().all(|transaction| transaction.check_format(chain_id).is_ok());
         is_well_formed.then_some(transactions)

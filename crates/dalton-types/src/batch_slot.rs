@@ -4,6 +4,7 @@
 //! together can list. The slots depend on no parameter, so a configuration change invalidates no
 //! batch in flight.
 
+use crate::work::{Work, count_work};
 use crate::{BatchId, Parameters, TimeVoteError, TimeVoteSet, Timestamp};
 
 /// The regular slots repeat with the default block interval.
@@ -70,6 +71,7 @@ impl BatchId {
     }
 
     pub fn is_in_bid_slot(&self) -> bool {
+        count_work(Work::BatchIdTests, 1);
         SlotKind::from_slot(self.flush_ms) == Some(SlotKind::Bid)
     }
 

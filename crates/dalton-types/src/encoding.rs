@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::work::{Work, count_work};
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed encoding: {0}")]
 pub struct DecodeError(pub String);
@@ -15,7 +17,9 @@ pub struct ParseHexError {
 }
 
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
-    borsh::to_vec(value).expect("collections hold fewer than 2^32 elements")
+    let bytes = borsh::to_vec(value).expect("collections hold fewer than 2^32 elements");
+    count_work(Work::EncodedBytes, bytes.len());
+    bytes
 }
 
 pub fn get_encoded_size<T: BorshSerialize + ?Sized>(value: &T) -> usize {
@@ -24,6 +28,7 @@ pub fn get_encoded_size<T: BorshSerialize + ?Sized>(value: &T) -> usize {
 
 /// Decodes a value that must span all of `bytes`.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    count_work(Work::DecodedBytes, bytes.len());
     borsh::from_slice(bytes).map_err(|error| DecodeError(error.to_string()))
 }
 

@@ -203,6 +203,8 @@ pub struct Resources {
     /// `thread_NAME_cpu_percent` and `thread_NAME_wait_percent`.
     #[serde(flatten)]
     pub thread_figures: BTreeMap<String, f64>,
+    /// The busiest 100 ms of any honest validator's protocol thread, in the CPU model.
+    pub protocol_busy_max_percent: Option<f64>,
     pub validator_rss_max_mb: Option<f64>,
     pub validator_rss_growth_mb: Option<f64>,
     pub validator_sent_mb_per_s: Option<f64>,

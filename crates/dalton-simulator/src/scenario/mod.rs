@@ -160,6 +160,10 @@ pub struct ValidatorsConfig {
     pub fsync_latency_ms: f64,
     /// In the simulator, executing a block takes a uniformly distributed time of up to this.
     pub max_execution_ms: f64,
+    /// In the simulator, the factor on the cost of each thread's work. 0 disables the CPU model.
+    pub cpu_slowdown: f64,
+    /// The cores that one validator's threads share in that model.
+    pub cores_per_validator: u32,
     /// The limit of each direction, which all of a validator's peer links share.
     pub bandwidth_mbit_per_s: Option<f64>,
     /// In the simulator, a sent packet that would wait longer for `bandwidth_mbit_per_s` is dropped.
@@ -191,6 +195,8 @@ impl Default for ValidatorsConfig {
             regions: Vec::new(),
             fsync_latency_ms: 0.0,
             max_execution_ms: 0.0,
+            cpu_slowdown: 0.0,
+            cores_per_validator: 8,
             bandwidth_mbit_per_s: None,
             egress_queue_ms: defaults::EGRESS_QUEUE_MS,
             packets_per_s: None,

@@ -87,6 +87,13 @@ impl Scenario {
         }
         check_range("validators.fsync_latency_ms", validators.fsync_latency_ms, 0.0, MAX_DELAY_MS)?;
         check_range("validators.max_execution_ms", validators.max_execution_ms, 0.0, MAX_DELAY_MS)?;
+        check_range("validators.cpu_slowdown", validators.cpu_slowdown, 0.0, 1000.0)?;
+        let core_count = validators.cores_per_validator.into();
+        check_range("validators.cores_per_validator", core_count, 1.0, 1024.0)?;
+        check_condition(
+            validators.cpu_slowdown == 0.0 || validators.max_execution_ms == 0.0,
+            "validators.max_execution_ms must be 0 if validators.cpu_slowdown is not",
+        )?;
         check_range("validators.cpu_count", validators.cpu_count.unwrap_or(1) as f64, 1.0, 1024.0)?;
         check_bandwidth("validators.bandwidth_mbit_per_s", validators.bandwidth_mbit_per_s)?;
         check_range("validators.egress_queue_ms", validators.egress_queue_ms, 1.0, MAX_DELAY_MS)?;

@@ -39,9 +39,9 @@ const PROBE_REQUEST_ID: RequestId = RequestId::MAX - 1;
 /// Where a validator sends the replies to one request.
 #[derive(Clone, Copy, Debug)]
 pub struct ReplyAddress {
-    client: u16,
+    pub client: u16,
     validator: ValidatorIndex,
-    request_id: RequestId,
+    pub request_id: RequestId,
     delay_ns: i64,
 }
 

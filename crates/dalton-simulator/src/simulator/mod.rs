@@ -2,12 +2,14 @@
 //!
 //! Time advances in windows no longer than the shortest delay between two shards of validators, so
 //! the shards of a window run in parallel and a seed still replays exactly. Faults, link changes
-//! and clients are handled between windows. Only signature verification takes CPU time.
+//! and clients are handled between windows. Without `validators.cpu_slowdown`, only signature
+//! verification and pairings take CPU time.
 
 mod chain;
 mod clients;
 mod clock;
 mod configurations;
+mod decoded_batches;
 mod disk;
 mod machine;
 mod membership;
@@ -24,7 +26,7 @@ use dalton_types::{ConfigurationChange, Operation, ValidatorIndex};
 
 use self::clients::{ClientRequest, Clients, ReplyAddress};
 use self::configurations::Configurations;
-use self::machine::{Input, Machine};
+use self::machine::{Input, Machine, Thread};
 use self::network::TrafficCounts;
 use self::operations::OperationLoad;
 use self::shard::{Shard, divide_into_shards};
@@ -168,8 +170,25 @@ impl<'a> Simulation<'a> {
             ),
             verified_mean_per_s: Some(rates.iter().sum::<f64>() / rates.len() as f64),
             verified_max_per_s: rates.into_iter().reduce(f64::max),
-            ..Resources::default()
+            ..self.measure_cpu_usage()
         }
+    }
+
+    fn measure_cpu_usage(&self) -> Resources {
+        let (plan, mut resources) = (&self.world.plan, Resources::default());
+        if plan.scenario.validators.cpu_slowdown == 0.0 {
+            return resources;
+        }
+        let machines = self.iter_machines().filter(|it| plan.get_honest().contains(it.index));
+        let usages: Vec<_> = machines.map(Machine::get_cpu_usage).collect();
+        let total_ns = plan.scenario.duration_s * 1e9 * usages.len() as f64;
+        for (index, name) in Thread::NAMES.into_iter().enumerate() {
+            let cores = usages.iter().map(|usage| usage.cpu_ns[index]).sum::<f64>() / total_ns;
+            resources.thread_figures.insert(format!("thread_{name}_cpu_percent"), 100.0 * cores);
+            *resources.validator_cpu_cores.get_or_insert(0.0) += cores;
+        }
+        let percents = usages.iter().map(|usage| usage.get_protocol_busy_max_percent());
+        Resources { protocol_busy_max_percent: percents.reduce(f64::max), ..resources }
     }
 
     fn run_window(&mut self) {
@@ -258,6 +277,7 @@ impl<'a> Simulation<'a> {
         self.clients.handle_replies(self.now, replies, &mut self.checker);
         for block in blocks {
             if self.world.chain.append_block(&block) {
+                self.world.decoded_batches.remove_unused();
                 let header = &block.record.header;
                 let previous = (header.next_configuration_hash != header.configuration_hash)
                     .then(|| self.configurations.get_validators().clone());

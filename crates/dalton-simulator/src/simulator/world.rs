@@ -10,6 +10,7 @@ use dalton_types::{
 };
 
 use super::chain::SharedChain;
+use super::decoded_batches::DecodedBatches;
 use super::operations::list_genesis_accounts;
 use super::signature::{SimulatedKey, SimulatedScheme};
 use crate::byzantine::{Coalition, find_chain_name};
@@ -37,6 +38,7 @@ pub struct World {
     /// When the process of the last removed validator exits.
     pub retirement_end: ReferenceTime,
     pub chain: SharedChain,
+    pub decoded_batches: DecodedBatches,
     /// While this is set, the links between honest validators are cut.
     pub honest_links_start: Option<ReferenceTime>,
     /// By region, the bandwidth in Mbit/s and the queue. A region is never divided among shards.
@@ -103,10 +105,11 @@ impl World {
             client_key: Arc::new(create_account_key(&plan, &derive_account_seed(&plan, 0))),
             origin: super::ORIGIN.into(),
         };
+        let scheme = SimulatedScheme { counts_work: plan.scenario.validators.cpu_slowdown > 0.0 };
         let world = Self {
             started_at,
             measured: super::ORIGIN..super::ORIGIN.add_seconds(plan.scenario.duration_s),
-            context: Arc::new(ChainContext { scheme: Arc::new(SimulatedScheme), ..context }),
+            context: Arc::new(ChainContext { scheme: Arc::new(scheme), ..context }),
             validator_keys,
             operator_key: Arc::clone(&coalition.client_key),
             coalition: Arc::new(coalition),
@@ -114,6 +117,7 @@ impl World {
             faults: FaultState::default(),
             retirement_end: started_at,
             chain: SharedChain::default(),
+            decoded_batches: DecodedBatches::default(),
             honest_links_start: (plan.scenario.validators.byzantine_leader_count > 0)
                 .then(|| started_at.add_seconds(HONEST_START_DELAY_S)),
             uplinks: plan.regions.iter().map(create_uplink).collect(),

@@ -3,6 +3,7 @@
 mod process;
 mod socket;
 mod sync;
+mod threads;
 mod twin;
 mod workers;
 
@@ -16,6 +17,8 @@ use rand::RngExt;
 
 use self::process::Process;
 use self::socket::Socket;
+use self::threads::{Context, CpuUsage, Threads};
+pub use self::threads::{Thread, measure_cost};
 use self::workers::Workers;
 use super::ORIGIN;
 use super::clients::{ClientRequest, Reply, ReplyAddress, ReplyContent};
@@ -87,6 +90,7 @@ struct Hardware {
     clock: MachineClock,
     disk: Disk,
     workers: Workers,
+    cpu_usage: CpuUsage,
     extra_sync_ns: i64,
     /// Until when the next vote causes a power loss, and how long that lasts.
     armed_kill: Option<(ReferenceTime, Option<i64>)>,
@@ -98,6 +102,17 @@ struct Hardware {
     failure: Option<String>,
 }
 
+impl Hardware {
+    /// Call this when a vote leaves. Returns whether it causes a power loss.
+    fn trigger_armed_kill(&mut self, now: ReferenceTime) -> bool {
+        let Some((_, duration_ns)) = self.armed_kill.take().filter(|armed| now < armed.0) else {
+            return false;
+        };
+        self.triggered_kill = Some(duration_ns);
+        true
+    }
+}
+
 pub struct Machine {
     pub index: ValidatorIndex,
     hardware: Hardware,
@@ -105,6 +120,8 @@ pub struct Machine {
     /// A twin has none, and uses that of the first machine.
     socket: Option<Socket>,
     process: Option<Process>,
+    /// With the CPU model, these drive the process and the socket.
+    threads: Option<Box<Threads>>,
     twin: Option<Box<Machine>>,
     backup: Disk,
     /// Replaces the disk at the next start.
@@ -148,6 +165,10 @@ impl Machine {
         self.hardware.workers.signature_count
     }
 
+    pub fn get_cpu_usage(&self) -> &CpuUsage {
+        &self.hardware.cpu_usage
+    }
+
     fn create_single(index: ValidatorIndex, name: &str, world: &World) -> Self {
         let hardware = Hardware {
             index,
@@ -157,6 +178,7 @@ impl Machine {
             ),
             disk: Disk::default(),
             workers: Workers::default(),
+            cpu_usage: CpuUsage::new(world.measured.clone()),
             extra_sync_ns: 0,
             armed_kill: None,
             triggered_kill: None,
@@ -171,6 +193,7 @@ impl Machine {
             interface: NetworkInterface::new(index, world),
             socket: None,
             process: None,
+            threads: None,
             twin: None,
             backup: Disk::default(),
             next_disk: None,
@@ -198,7 +221,7 @@ impl Machine {
             Some(_) => self.route_twin_input(now, input, world, scheduled),
             None => self.handle_own_input(now, input, world, scheduled),
         }
-        if is_start || !self.hardware.link_requests.is_empty() {
+        if self.threads.is_none() && (is_start || !self.hardware.link_requests.is_empty()) {
             self.run_endpoint(now, world, scheduled);
         }
         if self.process.is_none() {
@@ -216,6 +239,9 @@ impl Machine {
         match input {
             Input::Start => self.start_process(now, world, scheduled),
             Input::Kill => {
+                if self.threads.take().is_some() {
+                    self.hardware.link_requests.clear();
+                }
                 (self.process, self.deferred_inputs) = (None, None);
                 self.hardware.disk.lose_power(&mut self.hardware.rng, world);
             }
@@ -228,6 +254,9 @@ impl Machine {
                 self.hardware.clock.resume_monotonic_clock(now);
                 if let Some(process) = &mut self.process {
                     process.set_monotonic_clock(self.hardware.clock.monotonic);
+                }
+                if let Some(threads) = &mut self.threads {
+                    threads.resume_tasks(now);
                 }
                 for input in self.deferred_inputs.take().unwrap_or_default() {
                     self.handle_own_input(now, input, world, scheduled);
@@ -259,9 +288,15 @@ impl Machine {
     ) {
         match (&mut self.deferred_inputs, &mut self.process) {
             (Some(deferred), _) => deferred.push(input),
-            (None, Some(process)) => {
-                process.handle_input(now, input, &mut self.hardware, world, scheduled)
-            }
+            (None, Some(process)) => match (&mut self.threads, &mut self.socket) {
+                (Some(threads), Some(Socket { endpoint, .. })) => {
+                    let (interface, hardware) = (&mut self.interface, &mut self.hardware);
+                    let mut context =
+                        Context { now, process, endpoint, interface, hardware, world, scheduled };
+                    threads.handle_input(input, &mut context);
+                }
+                _ => process.handle_input(now, input, &mut self.hardware, world, scheduled),
+            },
             (None, None) => {
                 if let Input::Client { address, .. } = input {
                     self.hardware
@@ -272,7 +307,7 @@ impl Machine {
         }
         self.filter_own_requests(now, world);
         if self.hardware.failure.is_some() || self.hardware.triggered_kill.is_some() {
-            self.process = None;
+            (self.process, self.threads) = (None, None);
         }
     }
 
@@ -344,9 +379,16 @@ impl Machine {
             clock: self.hardware.clock.monotonic,
             sender: self.observations.0.clone(),
         };
-        match Process::start(now, sink, &mut self.hardware, world, scheduled) {
-            Ok(process) => self.process = Some(process),
-            Err(error) => self.hardware.failure = Some(error.to_string()),
+        let process = match Process::start(now, sink, &mut self.hardware, world) {
+            Ok(process) => self.process.insert(process),
+            Err(error) => return self.hardware.failure = Some(error.to_string()),
+        };
+        self.threads = Threads::new(now, self.index, world);
+        match self.threads {
+            Some(_) => {
+                scheduled.push(process.create_local_input(now, &self.hardware, LocalInput::Timer))
+            }
+            None => process.perform_actions(now, &mut self.hardware, world, scheduled),
         }
     }
 }

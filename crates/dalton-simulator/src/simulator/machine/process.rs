@@ -9,7 +9,7 @@ use dalton_sealing::{Lane, Secrets};
 use dalton_sync::SyncMessage;
 use dalton_types::{
     CertifiedHeader, ClockReading, ConfigurationProof, Height, MonotonicTime, Priority, Refusal,
-    Timestamp, Transaction, TransactionId, ValidatorIndex, decode_and_check_batches,
+    Timestamp, Transaction, TransactionId, ValidatorIndex, check_batches,
 };
 use dalton_validator::{
     Action, DictionaryCodec, EarlySync, Event, HANDOVER_TIMEOUT, Identity, PeerMessage,
@@ -30,18 +30,18 @@ use crate::simulator::network::{LinkEvent, LinkOperation, LinkRequest};
 use crate::simulator::world::World;
 
 /// The ranges of the delays that the node was measured to have, in milliseconds.
-const CLOSE_LATENESS_MS: std::ops::Range<f64> = 0.1..0.25;
+pub const CLOSE_LATENESS_MS: std::ops::Range<f64> = 0.1..0.25;
 const LOG_ENTRY_DURATION_MS: std::ops::Range<f64> = 0.3..2.6;
 const KEY_GENERATION_JOB_MS: std::ops::Range<f64> = 5.0..150.0;
 const KEY_RECOVERY_JOB_MS: std::ops::Range<f64> = 1.0..10.0;
 /// The sync of a log frame's copy starts after the frame's sync, or after this long.
 const MAX_COPY_DELAY_MS: f64 = 20.0;
 
-pub struct Process {
-    started_at: ReferenceTime,
-    state_machine: DictionaryCodec<Recorder<Sink>>,
+pub(super) struct Process {
+    pub started_at: ReferenceTime,
+    pub state_machine: DictionaryCodec<Recorder<Sink>>,
     /// The sender and the priority of the frame that is being handled.
-    frame_source: Option<(ValidatorIndex, Priority)>,
+    pub frame_source: Option<(ValidatorIndex, Priority)>,
     sync_task: SyncTask,
     /// The earliest queued wake-up of each kind.
     timer_at: Option<ReferenceTime>,
@@ -54,13 +54,36 @@ pub struct Process {
     waiters: HashMap<TransactionId, ReplyAddress>,
 }
 
+pub fn is_vote(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::Broadcast(PeerMessage::Consensus(Message::Vote(_)))
+            | Action::Send { message: PeerMessage::Consensus(Message::NewView(_)), .. }
+    )
+}
+
+/// A malformed frame from an honest validator fails the run.
+pub(super) fn decode_frame(
+    sender: ValidatorIndex,
+    payload: &[u8],
+    hardware: &mut Hardware,
+    world: &World,
+) -> Option<PeerMessage> {
+    let result = dalton_types::decode(payload).inspect_err(|error| {
+        if !world.plan.byzantine.contains(sender) {
+            let failure = format!("honest validator {sender} sent a malformed frame: {error}");
+            hardware.failure = Some(failure);
+        }
+    });
+    result.ok()
+}
+
 impl Process {
     pub fn start(
         now: ReferenceTime,
         sink: Sink,
         hardware: &mut Hardware,
         world: &World,
-        scheduled: &mut Vec<TimedInput>,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let (ledger, recovered) = hardware.disk.recover_state(world)?;
         // The start time makes it unique, and a simulation stays deterministic.
@@ -90,7 +113,7 @@ impl Process {
             validator
                 .enable_sealing(secrets.transpose()?.unwrap_or_default(), &hardware.rng.random());
         }
-        let mut process = Self {
+        Ok(Self {
             started_at: now,
             state_machine: DictionaryCodec::new(Box::new(Recorder::new(
                 apply_behaviours(validator, &world.coalition),
@@ -105,9 +128,7 @@ impl Process {
             early_sync: EarlySync::default(),
             handover: None,
             waiters: HashMap::default(),
-        };
-        process.perform_actions(now, hardware, world, scheduled);
-        Ok(process)
+        })
     }
 
     pub fn set_monotonic_clock(&mut self, clock: MonotonicClock) {
@@ -137,8 +158,8 @@ impl Process {
             Input::Link(LinkEvent::Statuses(statuses)) => Some(Event::LinkStatuses(statuses)),
             Input::Link(LinkEvent::Frame { sender, priority, payload }) => {
                 self.frame_source = Some((sender, priority));
-                match dalton_types::decode(&payload) {
-                    Ok(PeerMessage::Sync(message)) => {
+                match decode_frame(sender, &payload, hardware, world) {
+                    Some(PeerMessage::Sync(message)) => {
                         self.run_sync_task(
                             now,
                             Some((sender, message)),
@@ -148,19 +169,11 @@ impl Process {
                         );
                         None
                     }
-                    Ok(message) => Some(Event::Message { sender, message, received_at: reading }),
-                    Err(_) if world.plan.byzantine.contains(sender) => return,
-                    Err(error) => {
-                        let failure = format!("honest validator {sender} sent a malformed frame");
-                        return hardware.failure = Some(format!("{failure}: {error}"));
-                    }
+                    Some(message) => Some(Event::Message { sender, message, received_at: reading }),
+                    None => return,
                 }
             }
-            Input::Stop { duration_ns } => {
-                self.handover =
-                    Some((now.add_seconds(HANDOVER_TIMEOUT.as_secs_f64()), duration_ns));
-                Some(Event::Stopping)
-            }
+            Input::Stop { duration_ns } => Some(self.start_handover(now, duration_ns)),
             Input::Client { request, address } => {
                 let content = match request {
                     ClientRequest::Submit { transaction, is_acknowledged } => {
@@ -169,10 +182,7 @@ impl Process {
                         (is_acknowledged || !matches!(content, ReplyContent::Accepted))
                             .then_some(content)
                     }
-                    ClientRequest::QueryStatus => {
-                        let status = self.state_machine.get_validator().get_status(reading);
-                        Some(ReplyContent::Status { commit_age: get_commit_age(&status) })
-                    }
+                    ClientRequest::QueryStatus => Some(self.query_status(reading)),
                 };
                 hardware.replies.extend(content.map(|content| address.create_reply(now, content)));
                 None
@@ -193,23 +203,7 @@ impl Process {
                         .is_some_and(|deadline| deadline <= reading.monotonic)
                         .then_some(Event::Close(reading))
                 }
-                LocalInput::Synced { sequence } => {
-                    hardware.disk.sync_entries(sequence, world);
-                    Some(Event::Persisted { sequence })
-                }
-                LocalInput::SealingJob(job) => {
-                    let Ok(outcome) = job.run_job::<std::convert::Infallible>(|secrets| {
-                        hardware.disk.sealing_secrets = Some(secrets.to_vec());
-                        Ok(())
-                    });
-                    Some(Event::SealingJobDone(Box::new(outcome)))
-                }
-                LocalInput::ExecutionJob(job) => {
-                    job.run_job();
-                    Some(Event::Executed)
-                }
-                LocalInput::OpeningJob(job) => Some(Event::OpeningJobDone(job)),
-                LocalInput::Checked(batches) => Some(Event::BatchesChecked(batches)),
+                input => Self::finish_job(input, hardware, world),
             },
             _ => return,
         };
@@ -217,6 +211,39 @@ impl Process {
             self.deliver_event(reading, event, hardware);
         }
         self.perform_actions(now, hardware, world, scheduled);
+        self.check_handover(now, hardware);
+    }
+
+    /// Returns `None` if `input` is a timer.
+    pub fn finish_job(input: LocalInput, hardware: &mut Hardware, world: &World) -> Option<Event> {
+        match input {
+            LocalInput::Timer | LocalInput::Close => None,
+            LocalInput::Synced { sequence } => {
+                hardware.disk.sync_entries(sequence, world);
+                Some(Event::Persisted { sequence })
+            }
+            LocalInput::SealingJob(job) => {
+                let Ok(outcome) = job.run_job::<std::convert::Infallible>(|secrets| {
+                    hardware.disk.sealing_secrets = Some(secrets.to_vec());
+                    Ok(())
+                });
+                Some(Event::SealingJobDone(Box::new(outcome)))
+            }
+            LocalInput::ExecutionJob(job) => {
+                job.run_job();
+                Some(Event::Executed)
+            }
+            LocalInput::OpeningJob(job) => Some(Event::OpeningJobDone(job)),
+            LocalInput::Checked(batches) => Some(Event::BatchesChecked(batches)),
+        }
+    }
+
+    pub fn start_handover(&mut self, now: ReferenceTime, duration_ns: Option<i64>) -> Event {
+        self.handover = Some((now.add_seconds(HANDOVER_TIMEOUT.as_secs_f64()), duration_ns));
+        Event::Stopping
+    }
+
+    pub fn check_handover(&self, now: ReferenceTime, hardware: &mut Hardware) {
         if let Some((deadline, duration_ns)) = self.handover
             && (now >= deadline || self.state_machine.get_validator().is_ready_to_stop())
         {
@@ -224,7 +251,12 @@ impl Process {
         }
     }
 
-    fn deliver_event(&mut self, reading: ClockReading, event: Event, hardware: &Hardware) {
+    pub fn query_status(&self, reading: ClockReading) -> ReplyContent {
+        let status = self.state_machine.get_validator().get_status(reading);
+        ReplyContent::Status { commit_age: get_commit_age(&status) }
+    }
+
+    pub fn deliver_event(&mut self, reading: ClockReading, event: Event, hardware: &Hardware) {
         let validator = self.state_machine.get_validator();
         self.early_sync.observe_event(validator, &event, || hardware.disk.get_data_count());
         self.state_machine.handle_event(reading, event);
@@ -238,21 +270,36 @@ impl Process {
         world: &World,
         scheduled: &mut Vec<TimedInput>,
     ) {
-        let (reading, validator) = (hardware.clock.read(now), self.state_machine.get_validator());
-        let mut host = SimulatedHost::new(hardware, world);
-        self.sync_task.handle_input(reading.monotonic, message, validator, &mut host);
-        let SimulatedHost { events, actions, .. } = host;
+        let reading = hardware.clock.read(now);
+        let (events, actions) = self.poll_sync_task(now, message, hardware, world);
         events.into_iter().for_each(|event| self.deliver_event(reading, event, hardware));
         for action in actions {
             self.perform_action(now, action, hardware, world, scheduled);
         }
     }
 
+    pub fn poll_sync_task(
+        &mut self,
+        now: ReferenceTime,
+        message: Option<(ValidatorIndex, SyncMessage)>,
+        hardware: &mut Hardware,
+        world: &World,
+    ) -> (Vec<Event>, Vec<Action>) {
+        let time = hardware.clock.monotonic.read(now);
+        let mut host = SimulatedHost::new(hardware, world);
+        self.sync_task.handle_input(time, message, self.state_machine.get_validator(), &mut host);
+        (host.events, host.actions)
+    }
+
+    pub fn get_sync_deadline(&self) -> MonotonicTime {
+        self.sync_task.get_deadline()
+    }
+
     fn get_timer_deadline(&self) -> MonotonicTime {
         self.state_machine.get_timer_deadline().min(self.sync_task.get_deadline())
     }
 
-    fn submit_transaction(
+    pub fn submit_transaction(
         &mut self,
         now: ReferenceTime,
         transaction: Transaction,
@@ -280,7 +327,7 @@ impl Process {
         }
     }
 
-    fn perform_actions(
+    pub fn perform_actions(
         &mut self,
         now: ReferenceTime,
         hardware: &mut Hardware,
@@ -288,17 +335,9 @@ impl Process {
         scheduled: &mut Vec<TimedInput>,
     ) {
         while let Some(action) = self.state_machine.poll_action() {
-            let is_vote = matches!(
-                &action,
-                Action::Broadcast(PeerMessage::Consensus(Message::Vote(_)))
-                    | Action::Send { message: PeerMessage::Consensus(Message::NewView(_)), .. }
-            );
+            let is_vote = is_vote(&action);
             self.perform_action(now, action, hardware, world, scheduled);
-            if is_vote
-                && let Some((_, duration_ns)) =
-                    hardware.armed_kill.take().filter(|armed| now < armed.0)
-            {
-                hardware.triggered_kill = Some(duration_ns);
+            if is_vote && hardware.trigger_armed_kill(now) {
                 return;
             }
         }
@@ -321,7 +360,7 @@ impl Process {
         }
     }
 
-    fn perform_action(
+    pub fn perform_action(
         &mut self,
         now: ReferenceTime,
         action: Action,
@@ -358,7 +397,9 @@ impl Process {
                 }
             }
             Action::CheckBatches(group) => {
-                let batches = decode_and_check_batches(&world.context, &group);
+                let (decoded, _) =
+                    world.decoded_batches.decode_group(&group, world.context.chain_id);
+                let batches = check_batches(&world.context, decoded);
                 let at = hardware.workers.schedule_group(now, &batches, world, rng);
                 let checked = LocalInput::Checked(batches);
                 scheduled.push(self.create_local_input(at, hardware, checked));
@@ -454,7 +495,7 @@ impl Process {
         }
     }
 
-    fn create_local_input(
+    pub fn create_local_input(
         &self,
         at: ReferenceTime,
         hardware: &Hardware,

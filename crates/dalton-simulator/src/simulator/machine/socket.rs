@@ -7,13 +7,13 @@ use crate::simulator::network::{Endpoint, Packet, PacketKind};
 use crate::simulator::world::World;
 
 /// What Linux grants without a host setting. Only a paused process lets it fill.
-const RECEIVE_BUFFER_BYTES: usize = 425_984;
+pub const RECEIVE_BUFFER_BYTES: usize = 425_984;
 /// About the kernel's own size of a buffered packet.
-const BUFFER_OVERHEAD_BYTES: usize = 768;
+pub const BUFFER_OVERHEAD_BYTES: usize = 768;
 const QUOTED_BYTES: usize = 520;
 
 pub struct Socket {
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     /// The earliest queued wake-up.
     timer_at: Option<ReferenceTime>,
     buffered_bytes: usize,
@@ -36,6 +36,9 @@ impl Machine {
         match (&mut self.socket, &mut self.deferred_inputs) {
             (Some(socket), None) => {
                 socket.buffered_bytes = 0;
+                if self.threads.is_some() {
+                    return self.run_process(now, Input::ReceivedPacket(packet), world, scheduled);
+                }
                 socket.endpoint.handle_packet(self.hardware.clock.monotonic.read(now), packet);
                 self.run_endpoint(now, world, scheduled);
             }
@@ -97,7 +100,7 @@ impl Machine {
                 None => break socket,
             }
         };
-        socket.endpoint.drain_packets(time, |recipient, bytes| {
+        socket.endpoint.drain_packets(time, usize::MAX, |recipient, bytes| {
             let arrival = self.interface.schedule_outbound(now, recipient, bytes.len(), world);
             let packet = Packet { sender, kind: PacketKind::Udp, bytes };
             scheduled.extend(arrival.map(|at| (at, recipient, Input::Packet(packet))));

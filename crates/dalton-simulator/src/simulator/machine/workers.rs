@@ -1,4 +1,5 @@
-//! The time that a machine's workers take: two verify client signatures, and two unlock bid keys.
+//! The time that a machine's workers take without the CPU model: two verify client signatures, and
+//! two unlock bid keys.
 
 use dalton_ledger::OpeningJob;
 use dalton_types::{CheckedBatch, Operation, iter_transactions};
@@ -6,7 +7,6 @@ use rand::RngExt;
 
 use crate::history::ReferenceTime;
 use crate::plan::SeededRng;
-use crate::simulator::ORIGIN;
 use crate::simulator::world::World;
 
 /// A fit to the node's measured times: 0.9 ms for 94 signatures, and 9.6 ms for 2,000.
@@ -43,7 +43,28 @@ pub struct Workers {
     pub signature_count: u64,
 }
 
+pub fn count_pairings(job: &OpeningJob) -> usize {
+    let Operation::ReportBidKeys { bid_keys, .. } = job.compute_report() else {
+        unreachable!("an opening job reports bid keys")
+    };
+    bid_keys.len()
+}
+
 impl Workers {
+    /// Adds the signatures of `group` to the statistics, and returns their number.
+    pub fn count_signatures(
+        &mut self,
+        now: ReferenceTime,
+        group: &[CheckedBatch],
+        world: &World,
+    ) -> usize {
+        let count = iter_transactions(group).count();
+        if world.measured.contains(&now) {
+            self.signature_count += count as u64;
+        }
+        count
+    }
+
     /// Returns when `group` has been verified.
     pub fn schedule_group(
         &mut self,
@@ -52,10 +73,7 @@ impl Workers {
         world: &World,
         rng: &mut SeededRng,
     ) -> ReferenceTime {
-        let count = iter_transactions(group).count();
-        if (ORIGIN..ORIGIN.add_seconds(world.plan.scenario.duration_s)).contains(&now) {
-            self.signature_count += count as u64;
-        }
+        let count = self.count_signatures(now, group, world);
         let cpu_ms = GROUP_DURATION_MS + count as f64 * SIGNATURE_DURATION_MS;
         self.verification.schedule_work(now, cpu_ms, rng)
     }
@@ -67,9 +85,6 @@ impl Workers {
         job: &OpeningJob,
         rng: &mut SeededRng,
     ) -> ReferenceTime {
-        let Operation::ReportBidKeys { bid_keys, .. } = job.compute_report() else {
-            unreachable!("an opening job reports bid keys")
-        };
-        self.opening.schedule_work(now, bid_keys.len() as f64 * PAIRING_DURATION_MS, rng)
+        self.opening.schedule_work(now, count_pairings(job) as f64 * PAIRING_DURATION_MS, rng)
     }
 }

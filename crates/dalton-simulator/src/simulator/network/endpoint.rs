@@ -114,20 +114,25 @@ impl Endpoint {
         })
     }
 
-    /// Calls `send_packet` with the recipient and the bytes of each packet that is ready.
+    /// Calls `send_packet` with the recipient and the bytes of each packet that is ready. Returns
+    /// the number of transmits, each of which has the packets of one system call.
     pub fn drain_packets(
         &mut self,
         now: MonotonicTime,
+        max_transmit_count: usize,
         mut send_packet: impl FnMut(ValidatorIndex, BytesMut),
-    ) {
-        let now = self.convert_to_instant(now);
-        while let Some(transmit) =
-            self.transport.poll_transmit(now, MAX_SEGMENT_COUNT, &mut self.buffer)
+    ) -> usize {
+        let (now, mut transmit_count) = (self.convert_to_instant(now), 0);
+        while transmit_count < max_transmit_count
+            && let Some(transmit) =
+                self.transport.poll_transmit(now, MAX_SEGMENT_COUNT, &mut self.buffer)
         {
             let recipient = ValidatorIndex(transmit.destination.port() - FIRST_PORT);
             let segments = self.buffer.chunks(transmit.segment_bytes.unwrap_or(usize::MAX));
             segments.for_each(|segment| send_packet(recipient, segment.into()));
+            transmit_count += 1;
         }
+        transmit_count
     }
 
     pub fn get_deadline(&self) -> MonotonicTime {
