@@ -24,6 +24,8 @@ const FREE_DEBT: Duration = Duration::from_secs(2);
 const MAX_DEBT: Duration = Duration::from_secs(6);
 /// The consecutive valid signatures after which a connection is trusted despite its address's debt.
 const TRUSTED_SIGNATURE_COUNT: usize = 512;
+/// Twice the interval of the heartbeats in a stream without data.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_SWEEP_ADDRESS_COUNT: usize = 1024;
 
 /// Orders connections and their activity.
@@ -75,8 +77,8 @@ pub enum Resource {
     LargeBodyBytes,
     QueryRead,
     QueryStart,
-    /// A query in the queue of the protocol thread.
-    Inspection,
+    /// A read in the queue of the ledger's thread, or an archive's request to the validators.
+    StateRead,
     BlockLoad,
     /// A block that the HTTP adapter has requested and not yet encoded.
     HttpBlock,
@@ -88,6 +90,8 @@ pub enum Resource {
     AccountDisk,
     /// One of an archive's lookup slots, held or awaited.
     ArchiveLookup,
+    /// An entry in the queue of an archive's statements.
+    ArchiveReadAhead,
     ArchiveStore,
 }
 
@@ -103,8 +107,7 @@ const TURN_COUNTS: [(Resource, usize); 9] = [
     (Resource::SmallSubmissionBytes, 8 << 20),
     (Resource::LargeSubmissionBytes, 16 << 20),
     (Resource::BidSubmissionBytes, 32 << 20),
-    // One round of the protocol thread.
-    (Resource::Inspection, 16),
+    (Resource::StateRead, 16),
     (Resource::HttpBlock, HTTP_BLOCKS_PER_ADDRESS),
     // Three quarters of the slots.
     (Resource::ArchiveLookup, 12),
@@ -174,6 +177,7 @@ impl Origins {
             request_count: 0.into(),
             last_activity: connection_id.into(),
             input_arrived_at: AtomicInstant::default(),
+            stream_replied_at: AtomicInstant::default(),
             eviction: CancellationToken::new(),
         }))
     }
@@ -187,6 +191,7 @@ struct Connection {
     request_count: AtomicUsize,
     last_activity: AtomicU64,
     input_arrived_at: AtomicInstant,
+    stream_replied_at: AtomicInstant,
     eviction: CancellationToken,
 }
 
@@ -312,6 +317,15 @@ impl Origin {
 
     pub fn record_activity(&self) {
         self.0.last_activity.store(SEQUENCE.fetch_add(1, Relaxed), Relaxed);
+    }
+
+    /// Protects the connection's stream from the new streams of its own address, for a while.
+    pub fn record_stream_reply(&self, now: Instant) {
+        self.0.stream_replied_at.store_instant(Some(now));
+    }
+
+    pub(crate) fn is_stream_active(&self) -> bool {
+        self.0.stream_replied_at.load_instant().is_some_and(|at| at.elapsed() < STREAM_IDLE_TIMEOUT)
     }
 
     pub(crate) fn has_request(&self) -> bool {

@@ -48,7 +48,8 @@ struct State {
 #[derive(Clone)]
 pub struct Slots {
     capacity: usize,
-    /// Whether a newcomer may evict a holder of its own address that has a request in progress.
+    /// Whether a newcomer may evict a holder of its own address that has a request in progress,
+    /// unless that is an active stream.
     is_preemptive: bool,
     state: Arc<Mutex<State>>,
 }
@@ -66,7 +67,8 @@ impl Slots {
         Self { capacity, is_preemptive: false, state: Arc::default() }
     }
 
-    /// A stream never ends and can be resumed, so the streams of one address take turns.
+    /// A stream never ends, so a newcomer of the same address displaces one that is idle or stalled.
+    /// It displaces no active one, whose reader would reconnect and displace the next.
     pub fn for_streams(capacity: usize) -> Self {
         Self { is_preemptive: true, ..Self::for_connections(capacity) }
     }
@@ -81,8 +83,12 @@ impl Slots {
             let is_own = state.usage.get_amount(address) + 1 >= largest_count
                 && state.holders.contains_key(&address);
             let evicted_address = if is_own { address } else { largest_address };
-            let (id, has_request) = state.holders.get_mut(&evicted_address)?.select_holder()?;
-            let can_interrupt = if is_own { self.is_preemptive } else { largest_count > 1 };
+            let holders = state.holders.get_mut(&evicted_address)?;
+            let (id, has_request) = holders.select_holder()?;
+            let can_interrupt = match is_own {
+                true => self.is_preemptive && !holders.by_id[&id].origin.is_stream_active(),
+                false => largest_count > 1,
+            };
             if has_request && !can_interrupt {
                 return None;
             }

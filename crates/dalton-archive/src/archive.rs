@@ -66,6 +66,7 @@ pub struct Archive {
     /// `None` if lookups trust the store's indexes.
     pub(crate) index_roots: Option<Arc<IndexRoots>>,
     pub(crate) auction_catalog: Arc<Mutex<crate::auction_catalog::AuctionCatalog>>,
+    pub(crate) block_cache: Option<Arc<crate::lookup::BlockCache>>,
     extent: Arc<RwLock<Option<Extent>>>,
     configurations: Arc<RwLock<Arc<ConfigurationChain>>>,
     suspect_windows: Arc<Mutex<SuspectWindows>>,
@@ -118,6 +119,7 @@ impl Archive {
             store_id,
             window_ms,
             index_roots: None,
+            block_cache: None,
             auction_catalog: Arc::default(),
             extent,
             configurations,

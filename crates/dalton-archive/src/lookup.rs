@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use dalton_cache::Cache;
 use dalton_types::{
-    BlockHeader, CertifiedHeader, CommittedBlock, DEFAULT_EXPIRY_MS, Height, MAX_EXPIRY_MS,
+    BlockHeader, CertifiedHeader, CommittedBlock, DEFAULT_EXPIRY_MS, Digest, Height, MAX_EXPIRY_MS,
     PublicKey, Timestamp, TransactionCertificate, TransactionId,
 };
 use futures_util::stream::{self, BoxStream};
@@ -22,6 +23,11 @@ use crate::{Archive, ArchiveError, Result, WindowNumber};
 
 /// The blocks that a stream reads ahead.
 const BLOCK_CONCURRENCY: usize = 4;
+
+const BLOCK_CACHE_BYTES: usize = 128 << 20;
+
+/// By the height and time in the index, and the hash of the stored frame.
+pub(crate) type BlockCache = Cache<(Height, Timestamp, Digest), Arc<CommittedBlock>>;
 
 pub type BlockStream = BoxStream<'static, Result<Arc<CommittedBlock>>>;
 
@@ -47,6 +53,13 @@ enum IndexTrust {
 }
 
 impl Archive {
+    /// Makes the lookups of this value and its clones share decoded blocks. Each still reads the
+    /// store and verifies the certificate, so the cache hides no damage.
+    pub fn with_block_cache(mut self) -> Self {
+        self.block_cache = Some(Arc::new(Cache::new(BLOCK_CACHE_BYTES)));
+        self
+    }
+
     /// Searches the windows in the two minutes before the expiry of `id`.
     pub async fn find_transaction(&self, id: TransactionId) -> Result<TransactionLookup> {
         // The end is read first: the windows searched must cover everything before it.
@@ -361,11 +374,20 @@ impl Archive {
         let (archive, path) = (self.clone(), window.get_segment_path(location.segment_index));
         let frame = self.store.read_range(&path, location.range.clone()).await?;
         run_blocking(move || {
-            let block = archive.decode_frame(&path, &location, &frame)?;
+            let decode_frame = || archive.decode_frame(&path, &location, &frame).map(Arc::new);
+            let block = match &archive.block_cache {
+                None => decode_frame()?,
+                Some(cache) => {
+                    let key = (location.height, location.time_ms, Digest::hash_bulk(&frame));
+                    let add_size =
+                        |block: Arc<CommittedBlock>| (block.clone(), block.estimate_memory_bytes());
+                    cache.find_or_load_value(key, || decode_frame().map(add_size))?
+                }
+            };
             let (header, proof) = (&block.record.header, &block.record.proof);
             let result = proof.verify(&*archive.find_context(&path, header)?, header);
             result.map_err(|error| create_block_error(&path, location.height, error))?;
-            Ok(Arc::new(block))
+            Ok(block)
         })
         .await
     }

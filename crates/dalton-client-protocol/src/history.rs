@@ -1,5 +1,6 @@
 //! The replies that validators and archives build from committed blocks alone.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -52,26 +53,93 @@ pub async fn read_auction_history<F: Future<Output = Result<Arc<CommittedBlock>,
     Ok(blocks)
 }
 
-/// Returns the reply to [`super::Query::AuctionOutcome`].
-pub async fn read_auction_outcome<F: Future<Output = Result<BlockContent, QueryError>>>(
+/// A block's events, with an index of the results and settlements among them.
+pub struct BlockOutcomes {
+    content: BlockContent,
+    /// By auction and bidder. The result has no bidder.
+    event_indexes: HashMap<(AuctionId, Option<PublicKey>), Vec<u32>>,
+    settlement_counts: HashMap<AuctionId, usize>,
+    /// Only the public events, among which is each auction's link to its previous block.
+    summary: BlockContent,
+}
+
+impl BlockOutcomes {
+    /// `content` must have all events of its block.
+    pub fn new(content: BlockContent) -> Self {
+        let mut event_indexes = HashMap::<_, Vec<_>>::new();
+        let mut settlement_counts = HashMap::new();
+        for (index, event) in content.events.iter().flat_map(|it| it.iter_indexed_events()) {
+            let Some(id) = event.get_auction_id() else { continue };
+            let bidder = event.get_settlement().map(|settlement| settlement.bidder);
+            if event.is_outcome_of(id, bidder) {
+                event_indexes.entry((id, bidder)).or_default().push(index);
+                *settlement_counts.entry(id).or_default() += usize::from(bidder.is_some());
+            }
+        }
+        let mut summary = content.clone();
+        summary.retain_events(|event| !event.is_private());
+        Self { content, event_indexes, settlement_counts, summary }
+    }
+
+    fn select_outcome(&self, id: AuctionId, bidder: Option<PublicKey>) -> Option<BlockContent> {
+        let indexes = self.event_indexes.get(&(id, bidder))?;
+        let events = Some(Arc::new(self.content.events.as_ref()?.select_indexes(indexes)));
+        Some(BlockContent { events, ..self.content.clone() })
+    }
+}
+
+/// Returns the block of the reply to [`super::Query::AuctionOutcome`]. It holds one block's events at
+/// a time, and its work per block does not depend on the number of bidders.
+pub async fn read_auction_outcome<F: Future<Output = Result<Arc<BlockOutcomes>, QueryError>>>(
     id: AuctionId,
     final_height: Height,
     bidder: Option<PublicKey>,
     load_block: impl Fn(Height) -> F,
-) -> Result<Vec<BlockContent>, QueryError> {
-    let select_outcome = |block: &BlockContent, bidder| {
-        let mut block = block.clone();
-        block.retain_events(|event| event.is_outcome_of(id, bidder));
-        (!block.get_events().is_empty()).then(|| vec![block])
-    };
-    let final_block = load_block(final_height).await?;
-    let result = select_outcome(&final_block, None).ok_or(QueryError::NotRetained)?;
-    if bidder.is_none() {
-        return Ok(result);
+) -> Result<BlockContent, QueryError> {
+    let mut block = load_block(final_height).await?;
+    let result = block.select_outcome(id, None).ok_or(QueryError::NotRetained)?;
+    let mut search = SettlementSearch::new(id, &result);
+    loop {
+        if let Some(outcome) = block.select_outcome(id, bidder) {
+            return Ok(outcome);
+        }
+        let settlement_count = block.settlement_counts.get(&id).copied().unwrap_or(0);
+        let Some(height) = search.find_next_height(&block.summary, settlement_count) else { break };
+        drop(block);
+        block = load_block(height).await?;
     }
-    let blocks = read_settlement_blocks(id, final_block, load_block).await?;
-    let blocks = blocks.ok_or(QueryError::Unavailable)?;
-    Ok(blocks.iter().find_map(|block| select_outcome(block, bidder)).unwrap_or(result))
+    search.is_complete().then_some(result).ok_or(QueryError::Unavailable)
+}
+
+/// Follows an auction's blocks backwards from its last one, until it has seen every settlement.
+struct SettlementSearch {
+    id: AuctionId,
+    closing_height: Option<Height>,
+    missing_count: usize,
+}
+
+impl SettlementSearch {
+    fn new(id: AuctionId, final_block: &BlockContent) -> Self {
+        let auction = final_block.find_finished_auction(id);
+        let closing_height = auction.and_then(|auction| Some(auction.summary.closing?.height));
+        let result = auction.and_then(|auction| auction.get_result());
+        Self { id, closing_height, missing_count: result.map_or(0, |it| it.bidder_count as usize) }
+    }
+
+    /// `block` holds `settlement_count` settlements of the auction.
+    fn find_next_height(
+        &mut self,
+        block: &BlockContent,
+        settlement_count: usize,
+    ) -> Option<Height> {
+        self.missing_count = self.missing_count.saturating_sub(settlement_count);
+        (block.find_previous_height(self.id))
+            .filter(|&height| !self.is_complete() && Some(height) >= self.closing_height)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.missing_count == 0
+    }
 }
 
 /// Returns the blocks that hold the auction's settlements, oldest first. `final_block`, the one in
@@ -81,20 +149,15 @@ pub async fn read_settlement_blocks<E, F: Future<Output = Result<BlockContent, E
     final_block: BlockContent,
     load_block: impl Fn(Height) -> F,
 ) -> Result<Option<Vec<BlockContent>>, E> {
-    let auction = final_block.find_finished_auction(id);
-    let closing_height = auction.and_then(|auction| Some(auction.summary.closing?.height));
-    let result = auction.and_then(|auction| auction.get_result());
-    let mut missing_count = result.map_or(0, |result| result.bidder_count as usize);
+    let mut search = SettlementSearch::new(id, &final_block);
     let (mut blocks, mut block) = (Vec::new(), final_block);
     loop {
         let settlements = block.get_events().iter().filter(|event| event.is_settlement_of(id));
-        missing_count = missing_count.saturating_sub(settlements.count());
-        let previous_height = (block.find_previous_height(id))
-            .filter(|&height| missing_count > 0 && Some(height) >= closing_height);
+        let previous_height = search.find_next_height(&block, settlements.count());
         blocks.push(block);
         let Some(height) = previous_height else { break };
         block = load_block(height).await?;
     }
     blocks.reverse();
-    Ok((missing_count == 0).then_some(blocks))
+    Ok(search.is_complete().then_some(blocks))
 }

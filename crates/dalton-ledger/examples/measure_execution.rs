@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use dalton_ledger::Ledger;
+use dalton_ledger::{Ledger, LedgerMirror};
 use dalton_sealing::BidSealer;
 use dalton_sealing::testing::TestSealingKey;
 use dalton_types::testing::{TestChain, create_auction_terms, derive_key};
@@ -34,6 +34,9 @@ struct Arguments {
     /// The first half is a warm-up that fills the replay protection.
     #[arg(long, default_value_t = 500)]
     blocks: u64,
+    /// Also apply each block to a mirror, as a validator does for its clients' reads.
+    #[arg(long)]
+    mirror: bool,
     /// Send bids instead of transfers.
     #[arg(long)]
     bids: bool,
@@ -192,7 +195,8 @@ fn main() {
     let cutoff_ms = time_ms.add_ms(MAX_CUTOFF_NOTICE_MS);
     let announce = Operation::AnnounceAuction { open_ms: time_ms, cutoff_ms };
     let announcement = chain.sign_operation(0, time_ms.add_ms(DEFAULT_EXPIRY_MS), announce);
-    let Arguments { transactions, ancestors, blocks, warm, .. } = arguments;
+    let Arguments { transactions, ancestors, blocks, warm, mirror: has_mirror, .. } = arguments;
+    let (mut mirror, mut mirror_durations) = (LedgerMirror::default(), Vec::new());
     let mut workload = Workload {
         arguments,
         keys,
@@ -230,10 +234,21 @@ fn main() {
                 execute_durations.push(execute_duration);
                 commit_durations.push(duration);
             }
+            if has_mirror {
+                evict_caches();
+                let updates = ledger.take_mirror_updates().into_iter();
+                let ((), duration) =
+                    measure_call(|| updates.for_each(|it| mirror.apply_update(it)));
+                mirror_durations.extend(is_measured.then_some(duration));
+            }
         }
     }
     print_durations("execute_block", execute_durations, transactions);
     print_durations("commit_block", commit_durations, transactions);
+    if has_mirror {
+        print_durations("apply_update", mirror_durations, transactions);
+        println!("create_mirror_copy: {:.2?}", measure_call(|| ledger.create_mirror_copy()).1);
+    }
 
     // The snapshot stayed unwritten, so the commits after it paid for every copy on write.
     let snapshot = ledger.take_pending_snapshot().unwrap();

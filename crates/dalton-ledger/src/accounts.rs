@@ -31,6 +31,7 @@ pub enum AccountTableError {
 }
 
 /// The committed accounts.
+#[derive(Clone)]
 pub(crate) struct Accounts {
     identities: Table<PublicKey, Roles>,
     /// Apart from the keys, so that writes after a snapshot copy 8 bytes per account, not 48.
@@ -45,7 +46,7 @@ pub(crate) struct AccountsImage {
 }
 
 /// What one block does to the accounts.
-#[derive(Default, BorshSerialize)]
+#[derive(Clone, Default, BorshSerialize)]
 pub(crate) struct AccountChanges {
     /// The new accounts, in index order.
     pub registrations: Vec<(PublicKey, Roles)>,

@@ -18,6 +18,7 @@ pub struct HeightUnavailable {
 }
 
 /// What the state was before one block.
+#[derive(Clone)]
 struct UndoRecord {
     account_count: u32,
     head: Head,
@@ -25,7 +26,7 @@ struct UndoRecord {
     balances_cents: Vec<(u32, u64)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct History {
     /// One record per block, up to the last committed one.
     records: VecDeque<UndoRecord>,

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod market;
+mod mirror;
 
 use std::io::Read;
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use dalton_types::{
     Timestamp, Transaction, TransactionId, UpgradeState, ValidatorIndex, VoidReason,
 };
 
+use self::mirror::MirrorLog;
+pub use self::mirror::{LedgerMirror, MirrorUpdate};
 use crate::accounts::AccountTableError;
 use crate::auctions::{check_auction_times, find_next_cutoff};
 use crate::execution::{ExecutedBlock, execute_block};
@@ -35,6 +38,7 @@ pub struct Ledger {
     state: Arc<State>,
     history: History,
     snapshots: SnapshotSchedule,
+    mirror_log: MirrorLog,
 }
 
 impl Ledger {
@@ -47,7 +51,7 @@ impl Ledger {
     ) -> Result<Self, AccountTableError> {
         let snapshots = SnapshotSchedule::from_genesis(&context);
         let state = State::from_genesis(context, genesis, account_table)?;
-        Ok(Self { state: Arc::new(state), history: History::default(), snapshots })
+        Ok(Self::from_parts(state, History::default(), snapshots))
     }
 
     /// Reads what [`Snapshot::write_to`] wrote. `context` is any context of the chain, and
@@ -59,7 +63,11 @@ impl Ledger {
         reader: impl Read,
     ) -> Result<Self, SnapshotError> {
         let (state, snapshots) = read_snapshot(&context, reader)?;
-        Ok(Self { state: Arc::new(state), history: History::default(), snapshots })
+        Ok(Self::from_parts(state, History::default(), snapshots))
+    }
+
+    fn from_parts(state: State, history: History, snapshots: SnapshotSchedule) -> Self {
+        Self { state: Arc::new(state), history, snapshots, mirror_log: MirrorLog::default() }
     }
 
     /// Executes and commits the next stored block. After an error the ledger is unchanged.
@@ -232,6 +240,7 @@ impl Application for Ledger {
         let (state, overlay) = (Arc::get_mut(&mut self.state).zip(Arc::into_inner(overlay)))
             .expect("no block executes during a commit");
         let transaction_count = overlay.ids.len();
+        self.mirror_log.record_block(&overlay);
         self.history.apply_overlay(state, overlay);
         self.snapshots.handle_commit(&self.state, transaction_count);
     }

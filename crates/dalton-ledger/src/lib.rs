@@ -36,7 +36,7 @@ pub use auctions::{
 };
 pub use epochs::MAX_UPDATE_ATTEMPTS_PER_BLOCK;
 pub use history::{HISTORY_BLOCKS, HeightUnavailable};
-pub use ledger::{Ledger, ReplayError};
+pub use ledger::{Ledger, LedgerMirror, MirrorUpdate, ReplayError};
 pub use market::{
     CLOSED_BIDDERS_PER_BLOCK, COLLECTION_STEPS_PER_BLOCK, DEFAULTED_LOAN_RETENTION_MS,
     EVENTS_PER_BID_ID, LOANS_PER_BLOCK, MAX_BACKLOG_BLOCKS, MAX_BIDDER_PART, MAX_CREDIT_LINES,

@@ -50,7 +50,7 @@ pub(crate) struct Position {
 
 pub(crate) type PositionsImage = BTreeMap<u64, CowVec<(HashPrefix, Position)>>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Positions {
     buckets: BTreeMap<u64, Table<HashPrefix, Position>>,
 }

@@ -107,7 +107,7 @@ pub async fn query_validators<T>(
     lookup: impl Future<Output = Result<T, LookupError>>,
 ) -> Result<T, QueryError> {
     let look_up = async {
-        let _turn = origin.acquire_turn(Resource::Inspection).await;
+        let _turn = origin.acquire_turn(Resource::StateRead).await;
         lookup.await.ok()
     };
     let result = timeout(LOOKUP_TIMEOUT, Box::pin(look_up)).await;

@@ -12,6 +12,7 @@ mod doctor;
 mod follower;
 mod monitoring;
 mod progress;
+mod read_ahead;
 mod repair;
 mod salvage;
 mod server;

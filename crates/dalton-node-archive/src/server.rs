@@ -11,35 +11,36 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dalton_admission::{Listener, MEMORY_BUDGET_BYTES, Origin, Origins, Resource, Slots};
-use dalton_archive::{ArchiveError, BlockStream, TransactionLookup};
+use dalton_admission::{Listener, Origins, Resource, Slots};
+use dalton_archive::{Archive, ArchiveError, BlockStream, TransactionLookup};
 use dalton_client::tls::TlsAcceptor;
 use dalton_client_protocol::{
     ARCHIVE_INDEX, Block, Clearance, DataSelection, Hello, MAX_STATEMENT_ENTRIES_PER_PAGE,
-    NO_TRANSACTION_INDEX, ProtocolError, Query, QueryError, Reader, Reply, Request,
-    StatementCursor, read_auction_history, read_auction_outcome, select_transaction_page,
+    ProtocolError, Query, QueryError, Reader, Reply, Request, StatementCursor, StatementPage,
 };
 use dalton_http::AdapterConfig;
 use dalton_node_runtime::{
     NodeError, ThreadGroup, ThreadPriority, build_runtime, describe_system_error,
 };
 use dalton_node_server::{
-    AccessConfig, Connection, ConnectionLimits, Connections, DataSender, Service, StreamSender,
-    create_committed_transaction, list_configurations, start_adapter,
+    AccessConfig, Connection, ConnectionLimits, Connections, DataSender, History, OutcomeCache,
+    ReadService, Service, StateReads, StreamSender, answer_query, create_committed_transaction,
+    start_adapter, start_read,
 };
 use dalton_types::{
-    AuctionId, BlockContent, CommittedBlock, Genesis, Height, PublicKey, Refusal, Roles,
-    SNAPSHOT_CHUNK_BYTES, Signer, Stake, Timestamp, ValidatorStatus, View, get_encoded_size,
+    AuctionId, BlockContent, BookedBalance, CommittedBlock, ConfigurationChain, Genesis, Height,
+    PublicKey, Refusal, Roles, SNAPSHOT_CHUNK_BYTES, Signer, Stake, Timestamp, TransactionId,
+    ValidatorStatus, View,
 };
+use futures_util::{FutureExt, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
 
 use crate::Context;
 use crate::clearances::{Clearances, query_validators, wait_for_new_block};
+use crate::read_ahead::{ReadAhead, ReadAheadBudget, count_block_memory};
 use crate::statements::Statements;
-
-use futures_util::{FutureExt, StreamExt, TryStreamExt};
 
 /// For each of the two ports.
 const MAX_CONNECTIONS: usize = 2048;
@@ -49,13 +50,13 @@ const MAX_STREAMS: usize = 32;
 const MAX_CACHED_AUCTIONEERS: usize = 4096;
 /// A query that waits longer for its turn fails as overloaded.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A stream holds the block that it sends, and those that it has read ahead.
-const BLOCKS_PER_STREAM: usize = 5;
-/// A block in memory has its batches, their decoded transactions and its Merkle tree.
-const BLOCK_SIZE_FACTOR: usize = 3;
 
 struct ArchiveServer {
     context: Arc<Context>,
+    /// That of `context`, with a cache that only clients fill.
+    archive: Archive,
+    outcome_cache: OutcomeCache,
+    read_ahead: ReadAheadBudget,
     access: AccessConfig,
     clearances: Clearances,
     statements: Statements,
@@ -80,7 +81,8 @@ pub fn start_server(
     let limits = ConnectionLimits::for_archive(MAX_CONNECTIONS, has_http, validator_count)
         .fit_to_process()?;
     let genesis_context = context.client.get_context().clone();
-    let statements = Statements::new(context.archive.clone(), &genesis, genesis_context.clone());
+    let archive = context.archive.clone().with_block_cache();
+    let statements = Statements::new(archive.clone(), &genesis, genesis_context.clone());
     let adapter_config = AdapterConfig {
         genesis,
         configurations,
@@ -98,6 +100,9 @@ pub fn start_server(
     threads.spawn_thread("clients", ThreadPriority::Normal, move || {
         let server = Rc::new(ArchiveServer {
             context,
+            archive,
+            outcome_cache: OutcomeCache::default(),
+            read_ahead: ReadAheadBudget::default(),
             access,
             clearances: Clearances::default(),
             statements,
@@ -128,7 +133,7 @@ impl Service for ArchiveServer {
         connection: &Connection,
         query: Query,
     ) -> Result<Reply, QueryError> {
-        self.answer_archive_query(connection, query).await
+        answer_query(self, connection, query).await
     }
 
     fn get_connections(&self) -> &Connections {
@@ -200,125 +205,215 @@ impl Service for ArchiveServer {
         mut requests: impl Iterator<Item = Result<Request, ProtocolError>>,
     ) -> Result<usize, ProtocolError> {
         requests.try_fold(0, |request_count, request| {
-            let request = request?;
-            let requirement = request.get_requirement();
-            match request {
+            match request? {
                 Request::Submit { request_id, .. }
                 | Request::SubmitAcknowledged { request_id, .. } => {
                     connection.send_refusal(request_id, Refusal::Unavailable);
                 }
-                Request::Query { request_id, query } => {
-                    self.start_query(connection, request_id, query);
-                }
-                Request::StreamBlocks { request_id, first_height, include_entries } => {
-                    self.start_stream(
-                        connection,
-                        request_id,
-                        requirement,
-                        async move |server, sender| {
-                            server.stream_headers(sender, first_height, include_entries).await
-                        },
-                    );
-                }
-                Request::StreamData { request_id, selection } => {
-                    self.start_stream(
-                        connection,
-                        request_id,
-                        requirement,
-                        async move |server, sender| server.stream_data(sender, selection).await,
-                    );
-                }
-                Request::StreamAccount { request_id, account, start, end_ms } => {
-                    self.start_stream(
-                        connection,
-                        request_id,
-                        requirement,
-                        async move |server, sender| {
-                            server.stream_account(sender, account, start, end_ms).await
-                        },
-                    );
-                }
-                Request::Authenticate(_) => {}
+                request => start_read(self, connection, request),
             }
             Ok(request_count + 1)
         })
     }
 }
 
-impl ArchiveServer {
-    async fn answer_archive_query(
-        &self,
-        connection: &Connection,
-        query: Query,
-    ) -> Result<Reply, QueryError> {
-        match query {
-            Query::Status => return Ok(Reply::Status(self.get_status())),
-            Query::ArchiveStatus => {
-                return Ok(Reply::ArchiveStatus(self.context.get_status().into()));
-            }
-            _ => {}
-        }
-        let _turn = connection.acquire_load_turn().await;
-        let _slot = self.acquire_lookup_slot(connection).await?;
-        let archive = &self.context.archive;
-        Ok(match query {
-            Query::Configurations { after_number } => {
-                list_configurations(&archive.get_configurations(), after_number)
-            }
-            Query::Transaction(id) | Query::HeldTransaction { id, .. } => {
-                match self.map_error(archive.find_transaction(id).await)? {
-                    TransactionLookup::Found { block, index } => {
-                        Reply::Committed(create_committed_transaction(&block, index))
-                    }
-                    _ => Err(QueryError::NotRetained)?,
-                }
-            }
-            Query::Block { height, include_entries } => {
-                let block =
-                    self.read_block(height.unwrap_or(archive.get_end().last_height)).await?;
-                Reply::Block(describe_block(&block, include_entries))
-            }
-            Query::BlockAt { time_ms } => {
-                let height = self.map_error(archive.find_height_at_time(time_ms).await)?;
-                let block = describe_block(&*self.read_block(height).await?, false);
-                let parent =
-                    self.map_error(archive.read_parent_header(&block.certified.header).await)?;
-                Reply::BlockAt { parent: Box::new(parent), block }
-            }
-            Query::BlockContent { height, first_index } => {
-                let block = self.read_block(height).await?;
-                Reply::BlockContents(vec![match first_index {
-                    None | Some(NO_TRANSACTION_INDEX) => BlockContent::from_record(&block.record),
-                    Some(first_index) => select_transaction_page(&block, first_index),
-                }])
-            }
-            Query::AuctionHistory { auction_id, last_height } => {
-                let last_height = self.resolve_last_height(auction_id, last_height).await?;
-                let read_block = |height| self.read_block(height);
-                Reply::BlockContents(
-                    read_auction_history(auction_id, last_height, read_block).await?,
-                )
-            }
-            Query::AuctionOutcome { auction_id, final_height, bidder } => {
-                let height = self.resolve_last_height(auction_id, final_height).await?;
-                let read_events = |height| self.read_events(height);
-                Reply::BlockContents(
-                    read_auction_outcome(auction_id, height, bidder, read_events).await?,
-                )
-            }
-            Query::AccountStatement { account, start, end_ms, max_entry_count } => {
-                let page = self.statements.read_page(account, start, end_ms, max_entry_count);
-                Reply::AccountStatement(self.map_error(page.await)?)
-            }
-            Query::BookedBalance { account, time_ms } => {
-                let balance =
-                    self.map_error(self.statements.find_balance(account, time_ms).await)?;
-                Reply::BookedBalance(balance.ok_or(QueryError::NotRetained)?)
-            }
-            _ => Err(QueryError::NotRetained)?,
-        })
+impl History for ArchiveServer {
+    async fn acquire_read_turn(&self, connection: &Connection) -> Result<impl Sized, QueryError> {
+        let turn = connection.acquire_load_turn().await;
+        Ok((turn, self.acquire_lookup_slot(connection).await?))
     }
 
+    fn get_configurations(&self) -> Arc<ConfigurationChain> {
+        self.archive.get_configurations()
+    }
+
+    async fn resolve_height(
+        &self,
+        _: &Connection,
+        height: Option<Height>,
+    ) -> Result<Height, QueryError> {
+        Ok(height.unwrap_or(self.archive.get_end().last_height))
+    }
+
+    async fn find_auction_end(
+        &self,
+        connection: &Connection,
+        id: AuctionId,
+    ) -> Result<Height, QueryError> {
+        let _turn = self.acquire_read_turn(connection).await?;
+        self.map_error(self.archive.find_auction_end(id).await)
+    }
+
+    async fn find_transaction(
+        &self,
+        connection: &Connection,
+        id: TransactionId,
+    ) -> Result<Reply, QueryError> {
+        let _turn = self.acquire_read_turn(connection).await?;
+        match self.map_error(self.archive.find_transaction(id).await)? {
+            TransactionLookup::Found { block, index } => {
+                Ok(Reply::Committed(create_committed_transaction(&block, index)))
+            }
+            _ => Err(QueryError::NotRetained),
+        }
+    }
+
+    async fn load_block(&self, height: Height) -> Result<Arc<CommittedBlock>, QueryError> {
+        self.map_error(self.archive.read_block(height).await)
+    }
+
+    async fn load_block_reply(
+        &self,
+        height: Height,
+        include_entries: bool,
+    ) -> Result<Block, QueryError> {
+        Ok(describe_block(&*self.load_block(height).await?, include_entries))
+    }
+
+    async fn load_events(&self, height: Height) -> Result<BlockContent, QueryError> {
+        Ok(BlockContent::from_record(&self.load_block(height).await?.record))
+    }
+
+    async fn find_block_at(&self, time_ms: Timestamp) -> Result<Reply, QueryError> {
+        let height = self.map_error(self.archive.find_height_at_time(time_ms).await)?;
+        let block = self.load_block_reply(height, false).await?;
+        let parent =
+            self.map_error(self.archive.read_parent_header(&block.certified.header).await)?;
+        Ok(Reply::BlockAt { parent: Box::new(parent), block })
+    }
+
+    async fn read_statement_page(
+        &self,
+        connection: &Connection,
+        account: PublicKey,
+        start: StatementCursor,
+        end_ms: Timestamp,
+        max_entry_count: u32,
+    ) -> Result<StatementPage, QueryError> {
+        let (_turn, mut memory) = self.acquire_statement_turn(connection).await?;
+        let page = self.statements.read_page(&mut memory, account, start, end_ms, max_entry_count);
+        self.map_error(page.await)
+    }
+
+    async fn find_booked_balance(
+        &self,
+        connection: &Connection,
+        account: PublicKey,
+        time_ms: Timestamp,
+    ) -> Result<BookedBalance, QueryError> {
+        let turn = self.acquire_read_turn(connection).await?;
+        let stored = self.map_error(self.statements.find_start_balance(account, time_ms).await)?;
+        let stored = stored.ok_or(QueryError::NotRetained)?;
+        if stored.time_ms >= time_ms {
+            return Ok(stored);
+        }
+        // A snapshot can take long to load, so the memory for blocks is not held during that.
+        drop(turn);
+        let (_turn, mut memory) = self.acquire_statement_turn(connection).await?;
+        let period = stored.time_ms..time_ms;
+        let balance =
+            self.statements.add_entries(&mut memory, account, stored.balance_cents, period);
+        self.map_error(balance.await)
+    }
+}
+
+impl ReadService for ArchiveServer {
+    fn get_state(&self) -> Option<&StateReads> {
+        None
+    }
+
+    fn get_outcome_cache(&self) -> &OutcomeCache {
+        &self.outcome_cache
+    }
+
+    fn find_own_status(&self, query: Query) -> Option<Reply> {
+        match query {
+            Query::Status => Some(Reply::Status(self.get_status())),
+            Query::ArchiveStatus => Some(Reply::ArchiveStatus(self.context.get_status().into())),
+            _ => None,
+        }
+    }
+
+    /// Ends at the archive's last block.
+    async fn stream_account(
+        &self,
+        stream: &StreamSender<'_, Self>,
+        account: PublicKey,
+        mut start: StatementCursor,
+        end_ms: Option<Timestamp>,
+    ) -> Result<Infallible, QueryError> {
+        let (end_ms, mut is_last) = (end_ms.unwrap_or(Timestamp(u64::MAX)), false);
+        let mut first_turn = Some(self.acquire_statement_turn(stream.connection).await?);
+        let send_pages = async {
+            while !is_last {
+                // A stream that has started waits for memory without a timeout.
+                let (turn, mut memory) = match first_turn.take() {
+                    Some((turn, memory)) => (Some(turn), memory),
+                    None => {
+                        stream.connection.wait_for_output_space().await;
+                        (None, self.read_ahead.acquire_memory(&stream.connection.origin).await)
+                    }
+                };
+                let page = self.statements.read_page(
+                    &mut memory,
+                    account,
+                    start,
+                    end_ms,
+                    MAX_STATEMENT_ENTRIES_PER_PAGE,
+                );
+                let page = self.map_error(page.await)?;
+                drop((turn, memory));
+                (start, is_last) = (page.next, page.is_last);
+                stream.send_reply(Reply::AccountStatement(page)).await?;
+            }
+            Err(QueryError::NotRetained)
+        };
+        stream.connection.run_stream(&self.stream_slots, send_pages).await
+    }
+
+    async fn stream_blocks(
+        &self,
+        stream: &StreamSender<'_, Self>,
+        first_height: Height,
+        include_entries: bool,
+    ) -> Result<Infallible, QueryError> {
+        let send_block = async |block: &CommittedBlock| {
+            stream.connection.wait_for_output_space().await;
+            stream.send_reply(Reply::Block(describe_block(block, include_entries))).await
+        };
+        let open_stream = self.archive.stream_blocks(first_height);
+        self.send_blocks(stream.connection, open_stream, QueryError::Unavailable, send_block).await
+    }
+
+    async fn stream_data(
+        &self,
+        stream: &StreamSender<'_, Self>,
+        selection: DataSelection,
+    ) -> Result<Infallible, QueryError> {
+        let (mut sender, connection) = (DataSender::new(stream), stream.connection);
+        let archive = &self.archive;
+        let open_stream = match selection {
+            DataSelection::Blocks { first_height } => {
+                archive.stream_blocks(first_height).left_future()
+            }
+            DataSelection::IntactBlocks { start_ms, end_ms } => {
+                std::future::ready(Ok(archive.stream_intact_blocks(start_ms..end_ms)))
+                    .right_future()
+            }
+            DataSelection::Snapshot { height } => return self.send_snapshot(sender, height).await,
+            DataSelection::FirstRecord | DataSelection::PrunableRanges => {
+                return Err(QueryError::NotRetained);
+            }
+        };
+        let send_block = async |block: &CommittedBlock| {
+            sender.send_block(block.record.clone(), &block.batches).await
+        };
+        // Another archive must distinguish a block that this store lacks from an unreachable store.
+        self.send_blocks(connection, open_stream, QueryError::NotRetained, send_block).await
+    }
+}
+
+impl ArchiveServer {
     async fn acquire_lookup_slot(
         &self,
         connection: &Connection,
@@ -331,35 +426,31 @@ impl ArchiveServer {
         timeout(QUEUE_TIMEOUT, acquire_slot).await.map_err(|_| QueryError::Overloaded)
     }
 
+    /// The memory comes before the slot, so that waiting statements keep no other lookup out.
+    async fn acquire_statement_turn(
+        &self,
+        connection: &Connection,
+    ) -> Result<(impl Sized, ReadAhead<'_>), QueryError> {
+        let turn = connection.acquire_load_turn().await;
+        let memory = timeout(QUEUE_TIMEOUT, self.read_ahead.acquire_memory(&connection.origin));
+        let memory = memory.await.map_err(|_| QueryError::Overloaded)?;
+        Ok(((turn, self.acquire_lookup_slot(connection).await?), memory))
+    }
+
     async fn find_stored_auctioneer(
         &self,
         connection: &Connection,
         id: AuctionId,
     ) -> Result<PublicKey, QueryError> {
         let _slot = self.acquire_lookup_slot(connection).await?;
-        let block = self.read_events(self.resolve_last_height(id, None).await?).await?;
+        let height = self.map_error(self.archive.find_auction_end(id).await)?;
+        let block = self.load_events(height).await?;
         Ok(block.find_finished_auction(id).ok_or(QueryError::Unavailable)?.summary.auctioneer)
-    }
-
-    /// `None` is the height at which the auction finished.
-    async fn resolve_last_height(
-        &self,
-        id: AuctionId,
-        height: Option<Height>,
-    ) -> Result<Height, QueryError> {
-        match height {
-            Some(height) => Ok(height),
-            None => self.map_error(self.context.archive.find_auction_end(id).await),
-        }
-    }
-
-    async fn read_events(&self, height: Height) -> Result<BlockContent, QueryError> {
-        Ok(BlockContent::from_record(&self.read_block(height).await?.record))
     }
 
     /// For the HTTP adapter. An archive never answers about the chain's tip.
     fn get_status(&self) -> ValidatorStatus {
-        let (archive, followed) = (&self.context.archive, self.context.get_status());
+        let (archive, followed) = (&self.archive, self.context.get_status());
         let header = archive.get_last_header();
         ValidatorStatus {
             validator: ARCHIVE_INDEX,
@@ -379,88 +470,13 @@ impl ArchiveServer {
         }
     }
 
-    async fn read_block(&self, height: Height) -> Result<Arc<CommittedBlock>, QueryError> {
-        self.map_error(self.context.archive.read_block(height).await)
-    }
-
-    /// Ends at the archive's last block.
-    async fn stream_account(
-        &self,
-        stream: &StreamSender<'_, Self>,
-        account: PublicKey,
-        mut start: StatementCursor,
-        end_ms: Option<Timestamp>,
-    ) -> Result<Infallible, QueryError> {
-        let (end_ms, mut is_last) = (end_ms.unwrap_or(Timestamp(u64::MAX)), false);
-        let mut start_slot = Some(self.acquire_lookup_slot(stream.connection).await?);
-        let send_pages = async {
-            while !is_last {
-                stream.connection.wait_for_output_space().await;
-                let page = self.statements.read_page(
-                    account,
-                    start,
-                    end_ms,
-                    MAX_STATEMENT_ENTRIES_PER_PAGE,
-                );
-                let page = self.map_error(page.await)?;
-                start_slot.take();
-                (start, is_last) = (page.next, page.is_last);
-                stream.send_reply(Reply::AccountStatement(page)).await?;
-            }
-            Err(QueryError::NotRetained)
-        };
-        stream.connection.run_stream(&self.stream_slots, send_pages).await
-    }
-
-    async fn stream_headers(
-        &self,
-        stream: &StreamSender<'_, Self>,
-        first_height: Height,
-        include_entries: bool,
-    ) -> Result<Infallible, QueryError> {
-        let send_block = async |block: &CommittedBlock| {
-            stream.connection.wait_for_output_space().await;
-            stream.send_reply(Reply::Block(describe_block(block, include_entries))).await
-        };
-        let open_stream = self.context.archive.stream_blocks(first_height);
-        self.stream_blocks(stream.connection, open_stream, QueryError::Unavailable, send_block)
-            .await
-    }
-
-    async fn stream_data(
-        &self,
-        stream: &StreamSender<'_, Self>,
-        selection: DataSelection,
-    ) -> Result<Infallible, QueryError> {
-        let (mut sender, connection) = (DataSender::new(stream), stream.connection);
-        let archive = &self.context.archive;
-        let open_stream = match selection {
-            DataSelection::Blocks { first_height } => {
-                archive.stream_blocks(first_height).left_future()
-            }
-            DataSelection::IntactBlocks { start_ms, end_ms } => {
-                std::future::ready(Ok(archive.stream_intact_blocks(start_ms..end_ms)))
-                    .right_future()
-            }
-            DataSelection::Snapshot { height } => return self.send_snapshot(sender, height).await,
-            DataSelection::FirstRecord | DataSelection::PrunableRanges => {
-                return Err(QueryError::NotRetained);
-            }
-        };
-        let send_block = async |block: &CommittedBlock| {
-            sender.send_block(block.record.clone(), &block.batches).await
-        };
-        // Another archive must distinguish a block that this store lacks from an unreachable store.
-        self.stream_blocks(connection, open_stream, QueryError::NotRetained, send_block).await
-    }
-
     async fn send_snapshot(
         &self,
         mut sender: DataSender<'_, Self>,
         height: Height,
     ) -> Result<Infallible, QueryError> {
         let _slot = self.snapshot_slot.try_acquire().map_err(|_| QueryError::Overloaded)?;
-        let mut bytes = self.map_error(self.context.archive.read_snapshot(height).await)?.bytes;
+        let mut bytes = self.map_error(self.archive.read_snapshot(height).await)?.bytes;
         let mut is_full = true;
         while is_full {
             let chunk = bytes.split_to(SNAPSHOT_CHUNK_BYTES.min(bytes.len()));
@@ -470,7 +486,7 @@ impl ArchiveServer {
     }
 
     /// Ends at the last block that was archived at its start.
-    async fn stream_blocks(
+    async fn send_blocks(
         &self,
         connection: &Connection,
         open_stream: impl Future<Output = Result<BlockStream, ArchiveError>>,
@@ -507,26 +523,13 @@ impl ArchiveServer {
             error => {
                 tracing::debug!(%error, "cannot read the store for a client");
                 if let Some(number) = error.find_damaged_window() {
-                    self.context.archive.report_suspect_window(number);
+                    self.archive.report_suspect_window(number);
                 }
                 self.context.save_failed_reads();
                 QueryError::Unavailable
             }
         }
     }
-}
-
-/// Counts the blocks that the stream can hold against the memory budget of the current client.
-pub(super) fn count_block_memory(blocks: BlockStream) -> BlockStream {
-    let Some(origin) = Origin::find_current() else { return blocks };
-    let mut memory = origin.reserve_memory(0);
-    let count_block = move |block: &Arc<CommittedBlock>| {
-        let payload_bytes: usize = block.batches.iter().map(|batch| batch.payload.len()).sum();
-        let block_bytes = BLOCK_SIZE_FACTOR * (payload_bytes + get_encoded_size(&block.record));
-        // One stream of the largest blocks must fit the budget.
-        memory.grow_to((BLOCKS_PER_STREAM * block_bytes).min(MEMORY_BUDGET_BYTES / 4));
-    };
-    blocks.inspect_ok(count_block).boxed()
 }
 
 fn describe_block(block: &CommittedBlock, include_entries: bool) -> Block {

@@ -17,7 +17,7 @@ use dalton_types::{BookedBalance, ChainContext, Genesis, Height, PublicKey, Time
 use futures_util::TryStreamExt;
 use tokio::sync::Mutex;
 
-use crate::server::count_block_memory;
+use crate::read_ahead::ReadAhead;
 
 /// A page ends after this many windows, or after [`MIN_EMPTY_PAGE_SPAN_MS`] if that is later.
 const PAGE_WINDOW_COUNT: u64 = 256;
@@ -50,6 +50,7 @@ impl Statements {
 
     pub async fn read_page(
         &self,
+        memory: &mut ReadAhead<'_>,
         account: PublicKey,
         start: StatementCursor,
         end_ms: Timestamp,
@@ -64,8 +65,8 @@ impl Statements {
             .get_window_start(first_window.saturating_add(PAGE_WINDOW_COUNT))
             .max(first_ms.add_ms(MIN_EMPTY_PAGE_SPAN_MS))
             .min(end_ms);
-        let mut blocks =
-            count_block_memory(archive.stream_account_blocks(account, start.time_ms..page_end_ms)?);
+        let mut blocks = memory
+            .count_blocks(archive.stream_account_blocks(account, start.time_ms..page_end_ms)?);
         let mut page = PageBuilder::new(start, max_entry_count);
         while let Some(block) = blocks.try_next().await? {
             page.add_block(&block, account);
@@ -77,8 +78,9 @@ impl Statements {
         Ok(page.finish_page(page_end_ms, page_end_ms == end_ms))
     }
 
-    /// Returns the reply to a `Query::BookedBalance`, or `None` if the store does not determine it.
-    pub async fn find_balance(
+    /// Returns a stored balance from which that at `time_ms` follows. It prefers the last snapshot
+    /// before `time_ms`, then the genesis file, then a later snapshot.
+    pub async fn find_start_balance(
         &self,
         account: PublicKey,
         time_ms: Timestamp,
@@ -86,21 +88,6 @@ impl Statements {
         if self.archive.limit_to_proven_end(time_ms).await? < time_ms {
             return Ok(None);
         }
-        let Some(stored) = self.find_stored_balance(account, time_ms).await? else {
-            return Ok(None);
-        };
-        if stored.time_ms >= time_ms {
-            return Ok(Some(stored));
-        }
-        self.add_entries(account, stored.balance_cents, stored.time_ms..time_ms).await.map(Some)
-    }
-
-    /// Prefers the last snapshot before `time_ms`, then the genesis file, then a later snapshot.
-    async fn find_stored_balance(
-        &self,
-        account: PublicKey,
-        time_ms: Timestamp,
-    ) -> Result<Option<BookedBalance>, ArchiveError> {
         let (archive, last_header) = (&self.archive, self.archive.get_last_header());
         let next_height = match time_ms > last_header.time_ms || last_header.height == Height(0) {
             true => last_header.height.add_blocks(1),
@@ -154,14 +141,15 @@ impl Statements {
         task.await.unwrap_or(Ok(None))
     }
 
-    async fn add_entries(
+    pub async fn add_entries(
         &self,
+        memory: &mut ReadAhead<'_>,
         account: PublicKey,
         mut balance_cents: i128,
         period: Range<Timestamp>,
     ) -> Result<BookedBalance, ArchiveError> {
         let (started_at, mut time_ms) = (Instant::now(), period.end);
-        let mut blocks = count_block_memory(self.archive.stream_account_blocks(account, period)?);
+        let mut blocks = memory.count_blocks(self.archive.stream_account_blocks(account, period)?);
         while let Some(block) = blocks.try_next().await? {
             let amounts = iter_block_items(&block).map(|(_, item)| item.get_booked_cents(account));
             balance_cents += amounts.sum::<i128>();

@@ -57,6 +57,7 @@ impl<S: Service> StreamSender<'_, S> {
     pub async fn send_reply(&self, reply: Reply) -> Result<(), QueryError> {
         let _memory = self.connection.count_decoded_value(&reply);
         self.check_access().await?;
+        self.connection.origin.record_stream_reply(std::time::Instant::now());
         self.connection.send_reply(self.request_id, reply);
         Ok(())
     }

@@ -55,7 +55,7 @@ pub struct Connection {
     output_sent: Notify,
     aborted: Notify,
     query_turn: Mutex<()>,
-    inspection_turn: Mutex<()>,
+    state_turn: Mutex<()>,
     load_turn: Mutex<()>,
     queries: RefCell<JoinSet<()>>,
 }
@@ -113,7 +113,7 @@ impl Connection {
             output_sent: Default::default(),
             aborted: Default::default(),
             query_turn: Default::default(),
-            inspection_turn: Default::default(),
+            state_turn: Default::default(),
             load_turn: Default::default(),
             queries: Default::default(),
         }
@@ -210,11 +210,11 @@ impl Connection {
         self.origin.yield_thread(Resource::QueryStart).await;
     }
 
-    /// Bounds the address's queries in the protocol thread's queue, which all clients and the
-    /// operator port share. The connections of an address alternate.
-    pub async fn acquire_inspection_turn(&self) -> OwnedSemaphorePermit {
-        let _turn = self.inspection_turn.lock().await;
-        self.origin.acquire_turn(Resource::Inspection).await
+    /// Bounds the address's queries in the queue of the ledger's thread, which all clients share.
+    /// The connections of an address alternate.
+    pub async fn acquire_state_turn(&self) -> OwnedSemaphorePermit {
+        let _turn = self.state_turn.lock().await;
+        self.origin.acquire_turn(Resource::StateRead).await
     }
 
     /// Admits one loader of blocks at a time, once the output has space. So a connection has at

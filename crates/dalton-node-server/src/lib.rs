@@ -7,6 +7,7 @@ mod descriptors;
 mod http;
 mod listener;
 mod operator_port;
+mod reads;
 mod replies;
 
 pub use access::{AccessConfig, StreamSender};
@@ -18,4 +19,8 @@ pub use descriptors::ConnectionLimits;
 pub use http::start_adapter;
 pub use listener::{Service, bind_listener};
 pub use operator_port::{INSPECTION_TIMEOUT, MonitoredNode, encode_registry, start_operator_port};
+pub use reads::{
+    History, LedgerThread, NodeStatus, OutcomeCache, RECORD_SIZE_FACTOR, ReadService, StateReads,
+    answer_query, check_current, read_clearance, start_read,
+};
 pub use replies::{create_committed_transaction, list_configurations};

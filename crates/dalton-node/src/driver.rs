@@ -26,6 +26,7 @@ use crate::pruning::{Pruning, is_needed_for_pruning};
 use crate::recent_blocks::RecentBlocks;
 use crate::sealing::SealingWorkers;
 use crate::state_writer::StateWriter;
+use crate::status_publisher::StatusPublisher;
 use crate::sync::SyncInbox;
 use crate::verification::Verification;
 
@@ -42,6 +43,7 @@ pub struct Driver {
     pub sealing: SealingWorkers,
     pub opening: OpeningWorkers,
     pub recent_blocks: RecentBlocks,
+    pub status_publisher: StatusPublisher,
     pub admission_results: AdmissionResultSender,
     pub account_limits: AccountLimits,
     pub allowance: Allowance,
@@ -88,6 +90,9 @@ impl Driver {
             }
             self.serve_clients(&mut round)?;
             self.flush_frames();
+            if self.status_publisher.is_status_due() {
+                self.publish_state();
+            }
             let validator = self.machine.get_validator();
             self.allowance.publish_state(validator);
             let deadline = validator.find_flush_deadline();
@@ -234,6 +239,13 @@ impl Driver {
         }
     }
 
+    /// All actions must have been executed, so that the ledger's blocks are readable.
+    fn publish_state(&mut self) {
+        let (instant, now) = (Instant::now(), self.clock.read_clocks());
+        let status = self.get_status(now);
+        self.status_publisher.publish_state(self.machine.get_validator(), status, (instant, now));
+    }
+
     fn execute_actions(&mut self) -> Result<(), NodeError> {
         self.execute_frame_actions(None)
     }
@@ -275,6 +287,7 @@ impl Driver {
                     self.metrics.record_commit(&block.record.header, now.to_timestamp());
                     self.pruning.handle_commit(&block);
                     self.storage.store_block(block.clone());
+                    self.status_publisher.ledger_thread.announce_height(block.record.header.height);
                     self.recent_blocks.publish_block(block);
                 }
                 Action::ServeBlocks { recipient, first_height, block_count } => {
@@ -311,6 +324,9 @@ impl Driver {
             validator.get_cutoff_deadlines(),
             validator.get_identity().context.parameters.block_interval_ms,
         );
+        if self.status_publisher.has_new_block(validator) {
+            self.publish_state();
+        }
         Ok(())
     }
 }

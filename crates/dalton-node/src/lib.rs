@@ -24,6 +24,7 @@ mod recent_blocks;
 mod sealing;
 mod server;
 mod state_writer;
+mod status_publisher;
 mod sync;
 mod verification;
 

@@ -11,7 +11,8 @@ use dalton_node_runtime::{
     select_vote_thread_initializer, start_release_monitor, take_handover,
 };
 use dalton_node_server::{
-    AccessConfig, ConnectionLimits, bind_listener, start_adapter, start_operator_port,
+    AccessConfig, ConnectionLimits, LedgerThread, StateReads, bind_listener, start_adapter,
+    start_operator_port,
 };
 use dalton_node_setup::{Credentials, NodeConfig, load_calibration, load_secrets, open_storage};
 use dalton_storage::{StorageConfig, StorageEvent};
@@ -34,6 +35,7 @@ use crate::recent_blocks::RecentBlocks;
 use crate::sealing::SealingWorkers;
 use crate::server::{Backend, start_server};
 use crate::state_writer::StateWriter;
+use crate::status_publisher::StatusPublisher;
 use crate::sync::{NodeHost, SyncInbox};
 use crate::verification::Verification;
 use crate::{NodeClock, memory, peers};
@@ -209,7 +211,13 @@ impl Node {
         let (admission_results, admission_result_receiver) = tokio::sync::mpsc::unbounded_channel();
         let (allowance, flush_deadline) = (Allowance::default(), FlushDeadline::default());
         let publish_range = prunable_ranges.create_publisher(identity.index, network.get_sender());
+        let ledger_thread = LedgerThread::start(&mut threads)?;
         let backend = Backend {
+            state: StateReads::new(
+                ledger_thread.clone(),
+                identity.signer.clone(),
+                membership.configurations.clone(),
+            ),
             identity: identity.clone(),
             configurations: membership.configurations.clone(),
             limits: config.limits.clone(),
@@ -305,6 +313,7 @@ impl Node {
             inbox: inbox.clone(),
             metrics,
             recent_blocks,
+            status_publisher: StatusPublisher::new(ledger_thread, storage.get_reader()),
             admission_results,
             allowance,
             flush_deadline,

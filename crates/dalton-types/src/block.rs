@@ -243,6 +243,12 @@ pub struct CommittedBlock {
 }
 
 impl CommittedBlock {
+    /// Covers the batches, their decoded transactions and the Merkle trees.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let payload_bytes: usize = self.batches.iter().map(|batch| batch.payload.len()).sum();
+        3 * (payload_bytes + crate::get_encoded_size(&self.record))
+    }
+
     /// Rebuilds a block from storage, without verifying client signatures again.
     ///
     /// Returns `None` if the batches, results, events and time votes do not give the record's header.

@@ -181,6 +181,12 @@ impl BlockEvents {
         Self::from_proofs(self.commitment, self.prove_events(is_selected))
     }
 
+    /// `indexes` must ascend. Its cost does not depend on the other events.
+    pub fn select_indexes(&self, indexes: &[u32]) -> Self {
+        let proofs = indexes.iter().filter_map(|&index| self.prove_event(index));
+        Self::from_proofs(self.commitment, proofs.collect())
+    }
+
     /// Returns the union of two selections of one block's events.
     pub fn merge_selections(&self, other: &Self) -> Self {
         let mut proofs = [self, other].map(|events| events.prove_events(|_| true)).concat();

@@ -277,13 +277,16 @@ impl Validator {
 
     /// Hearing a quorum is not enough: its messages can be old, and it can commit without telling.
     fn is_current(&self, now: ClockReading) -> bool {
-        let age_ms = self.get_block_age_ms(now);
-        let interval_ms = self.get_identity().context.parameters.block_interval_ms;
         // A block that closed after a start or a reconnection follows all that was certified before.
         let has_caught_up = self
             .available_since_ms
             .is_some_and(|since_ms| self.get_ledger().get_time_ms() >= since_ms);
-        has_caught_up && age_ms <= MAX_STALENESS_MS + interval_ms
+        has_caught_up && self.get_block_age_ms(now) <= self.get_max_block_age_ms()
+    }
+
+    /// Returns the age of the last block beyond which the validator is not current.
+    pub fn get_max_block_age_ms(&self) -> u64 {
+        MAX_STALENESS_MS + self.get_identity().context.parameters.block_interval_ms
     }
 
     fn restore_ledger(&mut self, restored: &RestoredState) {

@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use dalton_client::protocol::BlockOutcomes;
 use dalton_client::protocol::*;
 use dalton_client::*;
 use dalton_types::*;
@@ -37,10 +38,12 @@ pub fn answer_query(mock: &Mock, query: Query) -> Option<Reply> {
             BlockContent::from_auction(get_block(last_height?)?, auction_id)
         }
         Query::AuctionOutcome { auction_id, final_height, bidder } => {
-            let load_block =
-                async |height| Ok(BlockContent::from_record(&get_block(height).unwrap().record));
+            let load_block = async |height| {
+                let content = BlockContent::from_record(&get_block(height).unwrap().record);
+                Ok(BlockOutcomes::new(content).into())
+            };
             let outcome = read_auction_outcome(auction_id, final_height?, bidder, load_block);
-            outcome.now_or_never()?.ok()?.pop()?
+            outcome.now_or_never()?.ok()?
         }
         _ => return None,
     };
@@ -335,4 +338,31 @@ async fn list_has_an_auction_whose_cutoff_moves_between_two_pages() {
     }));
     let auctions = cluster.create_client().list_all_sealed_auctions().await.unwrap();
     assert_eq!(auctions.len(), usize::from(AUCTION_COUNT));
+}
+
+#[tokio::test]
+async fn a_settlement_lookup_holds_one_block_and_stops_at_the_bidder() {
+    let cluster = Cluster::start(&[1]).await;
+    open_auction(&cluster);
+    settle_auction(&cluster);
+    let blocks = cluster.ledger.blocks.borrow().clone();
+    let get_content =
+        |height: Height| BlockContent::from_record(&blocks[height.0 as usize - 1].record);
+    // Bidder 2 has no settlement, so it gets the result.
+    for (bidder_byte, expected_height, expected_load_count) in [(0, 4, 3), (1, 5, 2), (2, 6, 3)] {
+        let loaded = std::cell::RefCell::new(Vec::<std::sync::Weak<_>>::new());
+        let load_block = async |height| {
+            assert!(loaded.borrow().iter().all(|block| block.strong_count() == 0));
+            let block = Arc::new(BlockOutcomes::new(get_content(height)));
+            loaded.borrow_mut().push(Arc::downgrade(&block));
+            Ok(block)
+        };
+        let bidder = Some(PublicKey([bidder_byte; 32]));
+        let outcome = read_auction_outcome(AUCTION_ID, Height(6), bidder, load_block).await;
+        let mut expected = get_content(Height(expected_height));
+        expected.retain_events(|event| {
+            event.is_outcome_of(AUCTION_ID, bidder) || event.is_result_of(AUCTION_ID)
+        });
+        assert_eq!((outcome, loaded.borrow().len()), (Ok(expected), expected_load_count));
+    }
 }

@@ -7,6 +7,7 @@ const SLOTS_MIGRATED_PER_INSERT: usize = 32;
 const EMPTY_SLOT: u64 = 0;
 
 /// A slot holds the hash in its upper half and the index plus one in its lower half.
+#[derive(Clone)]
 pub(super) struct HashIndex {
     /// The length is a power of two, and at least a quarter of the slots are empty.
     slots: Vec<u64>,

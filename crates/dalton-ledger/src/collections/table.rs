@@ -12,6 +12,7 @@ const PASS_LENGTH: usize = 128;
 
 /// Only the index depends on the hasher's random seed. So the entries are the same on every
 /// validator, while keys cannot be ground to collide.
+#[derive(Clone)]
 pub(crate) struct Table<K, V> {
     entries: CowVec<(K, V)>,
     index: HashIndex,

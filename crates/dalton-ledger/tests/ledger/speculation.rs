@@ -224,3 +224,31 @@ fn discarded_sibling_has_no_effect() {
     assert_eq!(discarded_output.results, [Some(TransactionResult::Applied)]);
     assert_eq!(block.commit_to(&mut fixture.ledger), discarded_output);
 }
+
+#[test]
+fn a_mirror_answers_as_its_ledger_from_any_copy_on() {
+    let (chain, mut ledger) = (RandomChain::generate(1), Fixture::new().ledger);
+    let mut mirror = dalton_ledger::LedgerMirror::default();
+    let read_state = |ledger: &Ledger| {
+        let heights =
+            [0, 1, 64, 65].map(|age_blocks| ledger.get_height().subtract_blocks(age_blocks));
+        let read_accounts = |height| {
+            Vec::from_iter(chain.keys.iter().map(|key| ledger.get_account_at(key, height)))
+        };
+        let positions = chain.transactions.iter().map(|it| ledger.find_position(&it.get_id()));
+        (ledger.get_time_ms(), heights.map(read_accounts), Vec::from_iter(positions))
+    };
+    for blocks in chain.blocks.chunks(3) {
+        let previous = mirror.get_ledger().map(read_state);
+        blocks.iter().for_each(|block| drop(block.commit_to(&mut ledger)));
+        assert_eq!(mirror.get_ledger().map(read_state), previous);
+        let mut updates = ledger.take_mirror_updates();
+        if ledger.get_height() == Height(30) {
+            updates = vec![ledger.create_mirror_copy()];
+        } else {
+            assert_eq!(updates[0].is_copy(), previous.is_none());
+        }
+        updates.into_iter().for_each(|update| mirror.apply_update(update));
+        assert_eq!(mirror.get_ledger().map(read_state), Some(read_state(&ledger)));
+    }
+}

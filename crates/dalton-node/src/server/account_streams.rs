@@ -13,7 +13,7 @@ use dalton_client_protocol::{
     Clearance, MAX_STATEMENT_ENTRIES_PER_PAGE, PageBuilder, QueryError, Reply,
     STREAM_HEARTBEAT_INTERVAL, StatementCursor, StatementPage,
 };
-use dalton_node_server::{Connection, ConnectionId, StreamSender};
+use dalton_node_server::{Connection, ConnectionId, StreamSender, read_clearance};
 use dalton_types::{CommittedBlock, PublicKey, Timestamp};
 use futures_util::FutureExt;
 use tokio::sync::mpsc::Receiver;
@@ -23,7 +23,6 @@ use tokio::time::timeout;
 use super::Server;
 use super::account_index::AccountIndex;
 use super::blocks::DiskLane;
-use super::queries::read_clearance;
 use super::subscriptions::Subscriptions;
 
 /// A page of stored blocks ends with the block at which this time is up.
@@ -75,7 +74,7 @@ impl Server {
         index.borrow_mut().add_block(block);
     }
 
-    /// Reads the clearances that the streams are about to check in one request to the protocol
+    /// Reads the clearances that the streams are about to check in one request to the ledger's
     /// thread, instead of one each. Returns whether the validator is current, unless it is overloaded.
     async fn refresh_clearances(&self, connection_ids: Vec<ConnectionId>) -> Option<bool> {
         let find_reader = |id| {
@@ -85,11 +84,14 @@ impl Server {
         let (readers, connections): (Vec<_>, Vec<_>) =
             connection_ids.into_iter().filter_map(find_reader).unzip();
         let height = self.backend.recent_blocks.get_last_height();
-        let inspection = self.backend.inbox.inspect_validator(move |validator, status| {
-            let read = |reader| read_clearance(validator.get_ledger(), reader);
-            (Vec::from_iter(readers.into_iter().map(read)), status.is_current)
+        let read = self.backend.state.thread.read_ledger(move |ledger, status| {
+            let read = |reader| read_clearance(ledger, reader);
+            (
+                Vec::from_iter(readers.into_iter().map(read)),
+                status.get_validator_status().is_current,
+            )
         });
-        let (clearances, is_current) = inspection.await?;
+        let (clearances, is_current) = read.await?;
         for (connection, clearance) in connections.iter().zip(clearances) {
             let is_known = clearance != Clearance::Anonymous;
             connection.clearance.set(is_known.then_some((height, clearance)));
@@ -97,7 +99,7 @@ impl Server {
         Some(is_current)
     }
 
-    pub(super) async fn stream_account(
+    pub(super) async fn send_account_pages(
         &self,
         sender: &StreamSender<'_, Self>,
         account: PublicKey,

@@ -5,11 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dalton_admission::{Origin, Resource};
+use dalton_cache::Cache;
 use dalton_client_protocol::{Block, QueryError, Reply};
 use dalton_node_runtime::LogThrottle;
+use dalton_node_server::RECORD_SIZE_FACTOR;
 use dalton_storage::{BlockReader, StorageError, TransactionLookup};
-use dalton_types::{BlockContent, BlockHeader, CommittedBlock, Height, Timestamp, TransactionId};
-use parking_lot::Mutex;
+use dalton_types::{
+    BlockContent, BlockHeader, BlockRecord, CommittedBlock, Height, Timestamp, TransactionId,
+    get_encoded_size,
+};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -22,6 +26,9 @@ const DISK_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// While admission is limited, a lane pauses after each read for this multiple of its duration.
 const OVERLOAD_PAUSE_FACTOR: u32 = 9;
 const MAX_OVERLOAD_PAUSE: Duration = Duration::from_secs(1);
+
+const BLOCK_CACHE_BYTES: usize = 64 << 20;
+const RECORD_CACHE_BYTES: usize = 64 << 20;
 
 /// Each kind of disk work has a thread of its own, so that no kind can starve another.
 #[derive(Clone, Copy)]
@@ -45,12 +52,46 @@ impl DiskLane {
     }
 }
 
+/// A request looks here before it queues for a disk thread, and again on that thread. So requests
+/// for one block share one read, and none waits for a turn of another address.
+struct Caches {
+    blocks: Cache<Height, Arc<CommittedBlock>>,
+    records: Cache<Height, Arc<BlockRecord>>,
+}
+
+impl Caches {
+    fn read_block(&self, reader: &BlockReader, height: Height) -> ReadResult<CommittedBlock> {
+        read_through_cache(&self.blocks, height, || {
+            Ok(reader.read_block(height)?.map(|block| (block.estimate_memory_bytes(), block)))
+        })
+    }
+
+    fn read_record(&self, reader: &BlockReader, height: Height) -> ReadResult<BlockRecord> {
+        read_through_cache(&self.records, height, || {
+            let record = reader.read_record(height)?;
+            Ok(record.map(|it| (RECORD_SIZE_FACTOR * get_encoded_size(&it), Arc::new(it))))
+        })
+    }
+}
+
+/// `None` if the store lacks the block.
+type ReadResult<T> = Result<Option<Arc<T>>, StorageError>;
+
+fn read_through_cache<T>(
+    cache: &Cache<Height, Arc<T>>,
+    height: Height,
+    read: impl FnOnce() -> Result<Option<(usize, Arc<T>)>, StorageError>,
+) -> ReadResult<T> {
+    // Absence passes through the cache as `Err(None)`, because it must not be cached.
+    let load = || read().map_err(Some)?.map(|(size_bytes, value)| (value, size_bytes)).ok_or(None);
+    cache.find_or_load_value(height, load).map(Some).or_else(|error| error.map_or(Ok(None), Err))
+}
+
 pub struct Blocks {
     recent: RecentBlocks,
     reader: BlockReader,
     lanes: [Arc<Semaphore>; DISK_THREAD_COUNT],
-    /// Requests for one block that queue behind each other share one read.
-    last_read_block: Arc<Mutex<Option<Arc<CommittedBlock>>>>,
+    caches: Arc<Caches>,
     allowance: Allowance,
     error_throttle: RefCell<LogThrottle>,
 }
@@ -62,7 +103,10 @@ impl Blocks {
             recent,
             reader,
             lanes,
-            last_read_block: Arc::default(),
+            caches: Arc::new(Caches {
+                blocks: Cache::new(BLOCK_CACHE_BYTES),
+                records: Cache::new(RECORD_CACHE_BYTES),
+            }),
             allowance,
             error_throttle: RefCell::default(),
         }
@@ -74,18 +118,13 @@ impl Blocks {
         lane: DiskLane,
         height: Height,
     ) -> Result<Arc<CommittedBlock>, QueryError> {
-        if let Some(block) = self.recent.find_block(height) {
+        let cached =
+            self.recent.find_block(height).or_else(|| self.caches.blocks.find_value(&height));
+        if let Some(block) = cached {
             return Ok(block);
         }
-        let last_read_block = self.last_read_block.clone();
-        let read_block = move |reader: &BlockReader| {
-            let mut block = last_read_block.lock().clone();
-            if block.as_ref().is_none_or(|block| block.record.header.height != height) {
-                block = reader.read_block(height)?;
-                last_read_block.lock().clone_from(&block);
-            }
-            Ok(block)
-        };
+        let caches = self.caches.clone();
+        let read_block = move |reader: &BlockReader| caches.read_block(reader, height);
         self.read_disk(lane, read_block).await?.ok_or(QueryError::NotRetained)
     }
 
@@ -112,8 +151,7 @@ impl Blocks {
             let entries = include_entries.then(|| block.body.entries.clone());
             return Ok(Block::from_record(&block.record, entries));
         }
-        let record = self.read_disk(DiskLane::Queries, move |reader| reader.read_record(height));
-        Ok(Block::from_record(&record.await?.ok_or(QueryError::NotRetained)?, None))
+        Ok(Block::from_record(&*self.load_stored_record(height).await?, None))
     }
 
     /// Returns the block's events without reading its batches.
@@ -121,8 +159,16 @@ impl Blocks {
         if let Some(block) = self.recent.find_entries(height) {
             return Ok(BlockContent::from_record(&block.record));
         }
-        let record = self.read_disk(DiskLane::Queries, move |reader| reader.read_record(height));
-        Ok(BlockContent::from_record(&record.await?.ok_or(QueryError::NotRetained)?))
+        Ok(BlockContent::from_record(&*self.load_stored_record(height).await?))
+    }
+
+    async fn load_stored_record(&self, height: Height) -> Result<Arc<BlockRecord>, QueryError> {
+        if let Some(record) = self.caches.records.find_value(&height) {
+            return Ok(record);
+        }
+        let caches = self.caches.clone();
+        let read_record = move |reader: &BlockReader| caches.read_record(reader, height);
+        self.read_disk(DiskLane::Queries, read_record).await?.ok_or(QueryError::NotRetained)
     }
 
     /// Returns the first block at or after `time_ms`, and its parent's header.
@@ -131,6 +177,7 @@ impl Blocks {
         time_ms: Timestamp,
         genesis_header: BlockHeader,
     ) -> Result<Reply, QueryError> {
+        let caches = self.caches.clone();
         let find_block = move |reader: &BlockReader| {
             // Read first, so that it excludes a block that is stored after the search.
             let committed_height = reader.get_last_height();
@@ -139,13 +186,14 @@ impl Blocks {
             };
             let parent = match height.subtract_blocks(1) {
                 Height(0) => Some(genesis_header),
-                height => reader.read_record(height)?.map(|record| record.header),
+                height => caches.read_record(reader, height)?.map(|it| it.header.clone()),
             };
-            let found =
-                parent.zip(reader.read_record(height)?).map(|(parent, record)| Reply::BlockAt {
+            let found = parent.zip(caches.read_record(reader, height)?).map(|(parent, record)| {
+                Reply::BlockAt {
                     parent: Box::new(parent),
                     block: Block::from_record(&record, None),
-                });
+                }
+            });
             Ok(found.ok_or(QueryError::NotRetained))
         };
         self.read_disk(DiskLane::Queries, find_block).await?
@@ -257,5 +305,37 @@ mod tests {
         };
         let count = LocalSet::new().run_until(count_earlier_reads).await.unwrap();
         assert_eq!(count, Some(Ok(1)));
+    }
+
+    #[tokio::test]
+    async fn the_readers_of_stored_blocks_share_one_decoding_of_each() {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), TestChain::new(&[1], 0));
+        let config = StorageConfig::new(
+            directory.path().join("data"),
+            chain.context.clone(),
+            ValidatorIndex(0),
+        );
+        Storage::create(&config).unwrap();
+        let mut header = chain.context.genesis_header.clone();
+        let (mut storage, _) = Storage::open(&config, |_| {}).unwrap();
+        for _ in 0..2 {
+            let block = chain.commit_block(&header, Vec::new());
+            header = block.record.header.clone();
+            storage.store_block(Arc::new(block));
+        }
+        // Reopened, so that the storage holds no block in memory.
+        drop(storage);
+        let (storage, _) = Storage::open(&config, |_| {}).unwrap();
+        let blocks =
+            Blocks::new(RecentBlocks::new(Height(2)), storage.get_reader(), Allowance::default());
+        let load_block = async |height| {
+            let block = blocks.load_block(DiskLane::Queries, Height(height)).await.unwrap();
+            (block, blocks.load_events(Height(height)).await.unwrap().time_votes)
+        };
+        let loads = futures_util::future::join_all([1, 2, 1, 2].map(load_block));
+        let loaded = LocalSet::new().run_until(loads).await;
+        for (first, second) in loaded.iter().zip(&loaded[2..]) {
+            assert!(Arc::ptr_eq(&first.0, &second.0) && Arc::ptr_eq(&first.1, &second.1));
+        }
     }
 }

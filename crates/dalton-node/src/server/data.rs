@@ -12,7 +12,7 @@ use super::blocks::DiskLane;
 /// An archive has one stream of blocks, one of a snapshot, and one for a repair or a survey.
 pub const MAX_DATA_STREAMS: usize = 3 * MAX_ARCHIVE_COUNT;
 impl Server {
-    pub(super) async fn stream_data(
+    pub(super) async fn send_data(
         &self,
         stream: &StreamSender<'_, Self>,
         selection: DataSelection,

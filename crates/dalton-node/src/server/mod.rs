@@ -5,10 +5,10 @@
 
 mod account_index;
 mod account_streams;
-mod auctions;
 mod blocks;
 mod data;
 mod expired;
+mod history;
 mod queries;
 mod service;
 mod submissions;
@@ -25,20 +25,21 @@ use dalton_node_runtime::{
     NodeError, ThreadGroup, ThreadPriority, build_runtime, describe_system_error,
     lower_thread_priority,
 };
-use dalton_node_server::{AccessConfig, Connection, ConnectionId, Connections, Service};
+use dalton_node_server::{
+    AccessConfig, Connection, ConnectionId, Connections, OutcomeCache, Service, StateReads,
+};
 use dalton_node_setup::Limits;
 use dalton_storage::BlockReader;
 use dalton_validator::Identity;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{LocalSet, spawn_local};
 
-use crate::admission::{Admission, AdmissionResult, Allowance, SubmissionContext};
-use crate::inbox::Inbox;
-use crate::recent_blocks::RecentBlocks;
-
 use self::account_streams::AccountStreams;
 use self::blocks::Blocks;
 use self::submissions::Submissions;
+use crate::admission::{Admission, AdmissionResult, Allowance, SubmissionContext};
+use crate::inbox::Inbox;
+use crate::recent_blocks::RecentBlocks;
 
 /// The server's interfaces to the rest of the node.
 pub struct Backend {
@@ -51,6 +52,7 @@ pub struct Backend {
     pub access: AccessConfig,
     pub admission: Admission,
     pub inbox: Inbox,
+    pub state: StateReads,
     pub recent_blocks: RecentBlocks,
     pub reader: BlockReader,
     pub snapshots: dalton_storage::SnapshotStore,
@@ -59,6 +61,7 @@ pub struct Backend {
 struct Server {
     backend: Backend,
     blocks: Blocks,
+    outcome_cache: OutcomeCache,
     account_streams: AccountStreams,
     submissions: Submissions,
     connections: Connections,
@@ -82,6 +85,7 @@ pub fn start_server(
                 backend.reader.clone(),
                 backend.admission.allowance.clone(),
             ),
+            outcome_cache: OutcomeCache::default(),
             submissions: Submissions::default(),
             account_streams: AccountStreams::default(),
             connections: Connections::default(),

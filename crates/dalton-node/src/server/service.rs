@@ -1,12 +1,17 @@
 //! A validator's side of the client protocol.
 
+use std::convert::Infallible;
 use std::rc::Rc;
 
 use dalton_client_protocol::{
-    Clearance, Hello, ProtocolError, Query, QueryError, Reader, Reply, Request,
+    Clearance, DataSelection, Hello, ProtocolError, Query, QueryError, Reader, Reply, Request,
+    StatementCursor,
 };
-use dalton_node_server::{AccessConfig, Connection, Connections, Service};
-use dalton_types::{AuctionId, Height, PublicKey, Roles};
+use dalton_node_server::{
+    AccessConfig, Connection, Connections, OutcomeCache, ReadService, Service, StateReads,
+    StreamSender, answer_query, start_read,
+};
+use dalton_types::{AuctionId, Height, PublicKey, Roles, Timestamp};
 
 use super::Server;
 
@@ -16,7 +21,7 @@ impl Service for Server {
         connection: &Connection,
         query: Query,
     ) -> Result<Reply, QueryError> {
-        self.answer_validator_query(connection, query).await
+        answer_query(self, connection, query).await
     }
 
     fn get_connections(&self) -> &Connections {
@@ -40,7 +45,7 @@ impl Service for Server {
         connection: &Connection,
         auction_id: AuctionId,
     ) -> Result<PublicKey, QueryError> {
-        let auction = self.inspect_ledger(connection, move |ledger, _| {
+        let auction = self.backend.state.read_ledger(connection, move |ledger, _| {
             ledger.get_auction_at(&auction_id, ledger.get_height()).ok().flatten()
         });
         Ok(auction.await?.ok_or(QueryError::NotRetained)?.auctioneer)
@@ -51,7 +56,7 @@ impl Service for Server {
         connection: &Connection,
         account: PublicKey,
     ) -> Result<Roles, QueryError> {
-        let account = self.inspect_ledger(connection, move |ledger, _| {
+        let account = self.backend.state.read_ledger(connection, move |ledger, _| {
             ledger.get_account_at(&account, ledger.get_height()).ok().flatten()
         });
         Ok(account.await?.map_or(Roles::NONE, |account| account.roles))
@@ -79,7 +84,6 @@ impl Service for Server {
         let mut allowance_bytes = self.backend.admission.allowance.get_size_bytes();
         let result = requests.try_fold(0, |request_count, request| {
             let request = request?;
-            let requirement = request.get_requirement();
             let is_acknowledged = matches!(request, Request::SubmitAcknowledged { .. });
             match request {
                 Request::Submit { request_id, transaction }
@@ -101,42 +105,48 @@ impl Service for Server {
                         Err(refusal) => connection.send_refusal(request_id, refusal),
                     }
                 }
-                Request::Query { request_id, query } => {
-                    self.start_query(connection, request_id, query);
-                }
-                Request::StreamBlocks { request_id, first_height, include_entries } => {
-                    self.start_stream(
-                        connection,
-                        request_id,
-                        requirement,
-                        async move |server, sender| {
-                            server.stream_blocks(sender, first_height, include_entries).await
-                        },
-                    );
-                }
-                Request::StreamData { request_id, selection } => {
-                    self.start_stream(
-                        connection,
-                        request_id,
-                        requirement,
-                        async move |server, sender| server.stream_data(sender, selection).await,
-                    );
-                }
-                Request::StreamAccount { request_id, account, start, end_ms } => {
-                    self.start_stream(
-                        connection,
-                        request_id,
-                        requirement,
-                        async move |server, sender| {
-                            server.stream_account(sender, account, start, end_ms).await
-                        },
-                    );
-                }
-                Request::Authenticate(_) => {}
+                request => start_read(self, connection, request),
             }
             Ok(request_count + 1)
         });
         self.queue_submissions(submissions);
         result
+    }
+}
+
+impl ReadService for Server {
+    fn get_state(&self) -> Option<&StateReads> {
+        Some(&self.backend.state)
+    }
+
+    fn get_outcome_cache(&self) -> &OutcomeCache {
+        &self.outcome_cache
+    }
+
+    async fn stream_blocks(
+        &self,
+        sender: &StreamSender<'_, Self>,
+        first_height: Height,
+        include_entries: bool,
+    ) -> Result<Infallible, QueryError> {
+        self.send_block_replies(sender, first_height, include_entries).await
+    }
+
+    async fn stream_data(
+        &self,
+        sender: &StreamSender<'_, Self>,
+        selection: DataSelection,
+    ) -> Result<Infallible, QueryError> {
+        self.send_data(sender, selection).await
+    }
+
+    async fn stream_account(
+        &self,
+        sender: &StreamSender<'_, Self>,
+        account: PublicKey,
+        start: StatementCursor,
+        end_ms: Option<Timestamp>,
+    ) -> Result<Infallible, QueryError> {
+        self.send_account_pages(sender, account, start, end_ms).await
     }
 }

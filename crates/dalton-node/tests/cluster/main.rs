@@ -16,6 +16,7 @@ mod membership;
 mod misdirection;
 mod operations;
 mod overload;
+mod reads;
 mod recovery;
 mod rejoin;
 mod repair;

@@ -131,3 +131,48 @@ async fn a_statement_lists_the_refund_of_a_bond() {
         "the statement has no entry for the refunded bond"
     );
 }
+
+#[tokio::test]
+async fn concurrent_statements_of_large_blocks_lose_no_connection() {
+    const LARGE_BLOCK_TRANSFER_COUNT: usize = 500;
+    let mut fixture = Fixture::start(&["a"], 500, false).await;
+    let chain = &fixture.cluster.chain;
+    let (account, recipient) =
+        (chain.account_keys[2].get_public_key(), chain.account_keys[0].get_public_key());
+    let (mut large_block_count, mut last_height) = (0, Height(0));
+    while large_block_count < 3 {
+        let commit_transfer = |index: usize| {
+            let memo = vec![0; dalton_types::MAX_MEMO_BYTES];
+            let operation = Operation::Transfer { recipient, amount_cents: 1, memo };
+            let sender = if index.is_multiple_of(100) { 2 } else { 3 };
+            let expiry_ms = get_unix_time_ms().add_ms(60_000);
+            commit_transaction(&fixture.client, chain.sign_operation(sender, expiry_ms, operation))
+        };
+        let certificates = futures_util::future::join_all((0..2000).map(commit_transfer)).await;
+        let mut heights = Vec::from_iter(certificates.iter().map(|it| it.block.header.height));
+        heights.sort();
+        let blocks = heights.chunk_by(|left, right| left == right);
+        large_block_count += blocks.filter(|it| it.len() >= LARGE_BLOCK_TRANSFER_COUNT).count();
+        last_height = heights[heights.len() - 1];
+    }
+    fixture.start_archive(0);
+    fixture.wait_for_archive(0, |status| status.confirmed_height >= last_height).await;
+
+    let (start, end_ms) = (Timestamp(0).into(), Timestamp(u64::MAX));
+    let query = Query::AccountStatement { account, start, end_ms, max_entry_count: 256 };
+    let address = fixture.archives[0].listener.local_addr().unwrap();
+    // A closed connection fails `send_query`.
+    let count_entries = async || {
+        let mut connection = fixture.cluster.connect_to(address, ARCHIVE_INDEX).await;
+        loop {
+            match connection.send_query(query).await {
+                Reply::AccountStatement(page) => return page.entries.len(),
+                Reply::Failed(QueryError::Overloaded | QueryError::ClearanceUnavailable) => {}
+                reply => panic!("found {reply:?}"),
+            }
+        }
+    };
+    let counts =
+        await_with_timeout(futures_util::future::join_all((0..32).map(|_| count_entries()))).await;
+    assert!(counts.iter().all(|&count| count > 0), "{counts:?}");
+}
