@@ -16,7 +16,6 @@ use rustix::time::{ClockId, clock_gettime};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const BIDS_PER_BIDDER: u32 = 4;
 const BIDS_PER_BLOCK: usize = 3200;
 const LOT_CENTS: u64 = 100;
 
@@ -27,6 +26,12 @@ struct Arguments {
     /// Auctions with one cutoff and the same bidders.
     #[arg(long, default_value_t = 1)]
     auctions: usize,
+    /// In each auction.
+    #[arg(long, default_value_t = 4)]
+    bids_per_bidder: u32,
+    /// Sends each bidder's bids as the ladders of one transaction.
+    #[arg(long)]
+    ladders: bool,
 }
 
 struct Runner {
@@ -70,29 +75,46 @@ impl Runner {
         duration
     }
 
-    fn seal_bids(&self, id: AuctionId, bidder: &PrivateKey, key: &SealingKey) -> Vec<Transaction> {
-        let sealer = BidSealer::new(bidder, self.chain.context.chain_id, id, key).unwrap();
-        let create_bid = |bid_id| {
-            let amount_cents = LOT_CENTS * rand::random_range(1..20);
-            let content = BidContent { amount_cents, rate_ppm: Some(rand::random_range(0..200)) };
-            let payload = sealer.seal_bid(bid_id, 0, &content.to_plaintext());
-            self.create_transaction(
-                bidder,
-                Operation::Bid { auction_id: id, bid_id, version: 0, payload },
-            )
-        };
-        (0..BIDS_PER_BIDDER).map(create_bid).collect()
+    fn seal_bids(
+        &self,
+        arguments: &Arguments,
+        ids: &[AuctionId],
+        bidder: &PrivateKey,
+        key: &SealingKey,
+    ) -> Vec<Transaction> {
+        let (mut operations, mut ladders) = (Vec::new(), Vec::new());
+        for &auction_id in ids {
+            let sealer =
+                BidSealer::new(bidder, self.chain.context.chain_id, auction_id, key).unwrap();
+            let steps = (0..arguments.bids_per_bidder).map(|_| BidContent {
+                amount_cents: LOT_CENTS * rand::random_range(1..20),
+                rate_ppm: Some(rand::random_range(0..200)),
+            });
+            if arguments.ladders {
+                ladders.push(sealer.seal_ladder(0, &Vec::from_iter(steps)).unwrap());
+            } else {
+                operations.extend((0..).zip(steps).map(|(bid_id, content)| {
+                    let payload = sealer.seal_bid(bid_id, 0, &content.to_plaintext());
+                    Operation::Bid { auction_id, bid_id, version: 0, payload }
+                }));
+            }
+        }
+        operations.extend(arguments.ladders.then(|| Operation::from_ladders(ladders)));
+        operations.into_iter().map(|operation| self.create_transaction(bidder, operation)).collect()
     }
 }
 
 /// The auctioneer borrows half of what is bid from the bidders of its list.
-fn create_terms(bidder_count: usize, cutoff_ms: Timestamp) -> AuctionTerms {
+fn create_terms(arguments: &Arguments, cutoff_ms: Timestamp) -> AuctionTerms {
     let defaults = create_auction_terms(cutoff_ms);
     let clearing = ClearingTerms {
-        offering_cents: 5 * LOT_CENTS * u64::from(BIDS_PER_BIDDER) * bidder_count as u64,
+        offering_cents: 5
+            * LOT_CENTS
+            * u64::from(arguments.bids_per_bidder)
+            * arguments.bidders as u64,
         lot_cents: LOT_CENTS,
         rate_tick_ppm: 1,
-        max_bids_per_bidder: BIDS_PER_BIDDER,
+        max_bids_per_bidder: arguments.bids_per_bidder,
         ..defaults.clearing
     };
     AuctionTerms {
@@ -139,7 +161,7 @@ fn main() {
             },
         )
     });
-    let terms = create_terms(bidders.len(), runner.ledger.get_time_ms().add_ms(60_000));
+    let terms = create_terms(&arguments, runner.ledger.get_time_ms().add_ms(60_000));
     let creation = (auctioneer, Operation::CreateAuction { terms: Box::new(terms) });
     let setup: Vec<_> = (key_steps.chain(lists).chain(vec![creation; arguments.auctions]))
         .map(|(sender, operation)| runner.create_transaction(sender, operation))
@@ -153,13 +175,15 @@ fn main() {
         .collect();
 
     let bids: Vec<_> = (bidders.par_iter())
-        .flat_map_iter(|bidder| {
-            ids.iter().flat_map(|&id| runner.seal_bids(id, bidder, &sealing_key.key))
-        })
+        .flat_map_iter(|bidder| runner.seal_bids(&arguments, &ids, bidder, &sealing_key.key))
         .collect();
+    let bid_count = ids.len() * bidders.len() * arguments.bids_per_bidder as usize;
+    let size_bytes: usize = bids.iter().map(Transaction::get_size_bytes).sum();
+    println!("{:.1} bytes per bid", size_bytes as f64 / bid_count as f64);
+    let block_length = (BIDS_PER_BLOCK * bids.len()).div_ceil(bid_count);
     print_stage(
         "bids",
-        bids.chunks(BIDS_PER_BLOCK).map(|bids| runner.commit_block(150, bids)).collect(),
+        bids.chunks(block_length).map(|bids| runner.commit_block(150, bids)).collect(),
     );
     let block_count = (ids.len() * bidders.len()).div_ceil(CLOSED_BIDDERS_PER_BLOCK);
     let intervals_ms = std::iter::once(60_000).chain(std::iter::repeat(150)).take(block_count);

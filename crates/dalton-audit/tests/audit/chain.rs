@@ -91,6 +91,17 @@ impl AuctionChain {
         }
     }
 
+    /// Each step is a lot count and a rate.
+    pub fn seal_ladder(&self, bidder: usize, version: u32, steps: &[(u64, i32)]) -> Ladder {
+        let (key, chain_id) = (&self.chain.account_keys[bidder], self.chain.context.chain_id);
+        let sealer = BidSealer::new(key, chain_id, self.auction_id, &self.sealing_key.key).unwrap();
+        let steps = Vec::from_iter(steps.iter().map(|&(lot_count, rate_ppm)| BidContent {
+            amount_cents: lot_count * LOT_CENTS,
+            rate_ppm: Some(rate_ppm),
+        }));
+        sealer.seal_ladder_with_nonce(version, &steps, [version as u8; 24]).unwrap()
+    }
+
     pub fn commit_block(&mut self) {
         let parent = self.blocks.last().map(|block| &block.record.header);
         let parent = parent.unwrap_or(&self.chain.context.genesis_header);

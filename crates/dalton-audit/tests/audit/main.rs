@@ -1,6 +1,7 @@
 //! Audit files of auctions that a real ledger ran, intact and changed.
 
 mod chain;
+mod ladders;
 
 use std::io::Read;
 use std::sync::{Arc, LazyLock};

@@ -1,5 +1,7 @@
 use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
-use dalton_types::{Capacity, CorrectedTime, Nonce, OwnerBudgets, TokenBucket, ValidatorIndex};
+use dalton_types::{
+    Capacity, CorrectedTime, Ladder, Nonce, Operation, OwnerBudgets, TokenBucket, ValidatorIndex,
+};
 
 use super::AdmissionClass::{Ordinary, Reserved};
 use super::*;
@@ -286,4 +288,20 @@ fn a_burst_of_one_account_does_not_delay_another_behind_the_window() {
     assert!(other.iter().all(|transfer| intervals[0].contains(transfer)));
     let by_account = intervals.concat().into_iter().partition(|it| burst.contains(it));
     assert_eq!((burst, other), by_account);
+}
+
+#[test]
+fn ladders_become_due_at_an_earlier_cutoff_that_commits_later_and_never_at_a_past_one() {
+    let Fixture { chain, mut builder, .. } = Fixture::new();
+    let ids = [0, 1, 2].map(|index| AuctionId([index; 32]));
+    let ladders = ids.map(|auction_id| Ladder { auction_id, version: 1, payload: Vec::new() });
+    let bid = chain.sign_operation(1, CUTOFF_MS, Operation::from_ladders(ladders.into()));
+    let now_ms = CUTOFF_MS.subtract_ms(3000);
+    builder.insert_transaction(now_ms, bid, Reserved, Some(CUTOFF_MS.add_ms(5000)));
+    let cutoffs_ms = [CUTOFF_MS.add_ms(5000), CUTOFF_MS, now_ms];
+    builder.resolve_cutoffs(now_ms, |id| Some(cutoffs_ms[usize::from(id.0[0])]));
+    for (time_ms, expected) in [(now_ms, false), (CUTOFF_MS.subtract_ms(500), true)] {
+        builder.queue_due_bids(time_ms);
+        assert_eq!(builder.get_due_bid_bytes() > 0, expected);
+    }
 }
