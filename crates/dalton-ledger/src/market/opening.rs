@@ -18,6 +18,8 @@ use super::{Market, MarketExecution};
 
 /// The budget under rules version 2.
 const OPENED_BIDS_PER_BLOCK: u64 = 8192;
+/// This many padded steps of a ladder count as one bid in that budget: they share one decryption.
+const STEPS_PER_OPENED_BID: usize = 16;
 /// Under rules version 1, how many pairings a run of consecutive blocks may use at the higher rate.
 const BURST_PAIRINGS: u64 = 1024;
 
@@ -179,7 +181,10 @@ impl MarketExecution<'_> {
             closed.opened_count += 1;
             cost += match self.rules_version {
                 RulesVersion::V1 => own_keys.len().max(1) as u64,
-                _ => bids.len() as u64,
+                _ => bids
+                    .iter()
+                    .map(|bid| bid.get_size().div_ceil(STEPS_PER_OPENED_BID) as u64)
+                    .sum(),
             };
         }
         if closed.is_opened() {

@@ -388,6 +388,36 @@ fn shared_limits_count_the_padded_sizes_of_all_ladders_of_a_transaction_together
 }
 
 #[test]
+fn opening_budget_counts_16_padded_steps_as_one_bid() {
+    // A ladder of 100 steps counts as 7 of the 8,192 bids.
+    for (bidder_count, expected_block_count) in [(1171, 1), (1172, 2)] {
+        let mut harness = Harness::with_snapshot_interval(1 << 20);
+        let mut terms = harness.create_terms();
+        (terms.clearing.max_bids_per_bidder, terms.clearing.lot_cents) =
+            (MAX_BIDS_PER_BIDDER_TERM, 1);
+        let auction_id = harness.create_auction(terms);
+        for bidder in harness.register_accounts(bidder_count, Roles::NONE) {
+            let payload = vec![0; get_ladder_payload_bytes(MAX_LADDER_STEPS)];
+            harness.queue_operation(1, create_transfer(bidder, 1));
+            harness.queue_operation(
+                bidder,
+                create_replacement([Ladder { auction_id, version: 1, payload }]),
+            );
+        }
+        harness.close_auction(auction_id);
+        harness.queue_opening_key(auction_id);
+        (0..2).for_each(|_| drop(harness.commit_after(INTERVAL_MS)));
+        (0..6).for_each(|validator| harness.queue_key_reports(validator));
+        harness.commit_after(INTERVAL_MS);
+        let is_settled = |_: &u32| {
+            harness.commit_after(INTERVAL_MS);
+            harness.get_auction(auction_id).is_finished()
+        };
+        assert_eq!((1..9).find(is_settled), Some(expected_block_count));
+    }
+}
+
+#[test]
 fn validators_share_the_decryption_of_a_large_book_of_ladders() {
     let mut harness = Harness::new();
     let bidders = harness.register_accounts(2 * BIDDERS_PER_SEGMENT + 1, Roles::NONE);
