@@ -84,6 +84,30 @@ impl PooledBatch {
     }
 }
 
+/// The uncommitted batches of one owner.
+#[derive(Debug, Default)]
+struct OwnedBatches {
+    by_id: BTreeMap<BatchId, PooledBatch>,
+    /// Their total size, by whether the slot is a bid slot.
+    size_bytes: [u64; 2],
+}
+
+impl OwnedBatches {
+    fn insert_batch(&mut self, pooled: PooledBatch) -> &mut PooledBatch {
+        let id = pooled.batch.id;
+        self.by_id.entry(id).or_insert_with(|| {
+            self.size_bytes[usize::from(id.is_in_bid_slot())] += u64::from(id.size_bytes);
+            pooled
+        })
+    }
+
+    fn remove_batch(&mut self, id: &BatchId) {
+        if self.by_id.remove(id).is_some() {
+            self.size_bytes[usize::from(id.is_in_bid_slot())] -= u64::from(id.size_bytes);
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 struct OwnerLimits {
     allowance: Allowance,
@@ -97,7 +121,7 @@ struct OwnerLimits {
 pub struct BatchPool {
     context: Arc<ChainContext>,
     /// By owner.
-    uncommitted: Vec<BTreeMap<BatchId, PooledBatch>>,
+    uncommitted: Vec<OwnedBatches>,
     /// By owner.
     limits: Vec<OwnerLimits>,
     /// Committed batches until they expire, because time votes may still list them.
@@ -109,7 +133,7 @@ pub struct BatchPool {
 impl BatchPool {
     pub fn new(context: Arc<ChainContext>) -> Self {
         Self {
-            uncommitted: context.validators.iter_indexes().map(|_| BTreeMap::new()).collect(),
+            uncommitted: context.validators.iter_indexes().map(|_| Default::default()).collect(),
             limits: Vec::new(),
             committed: foldhash::HashMap::default(),
             early_attestations: EarlyAttestations::default(),
@@ -122,28 +146,28 @@ impl BatchPool {
     pub fn set_context(&mut self, context: Arc<ChainContext>) {
         if context.validators.get_hash() != self.context.validators.get_hash() {
             self.early_attestations = EarlyAttestations::default();
-            for pooled in self.uncommitted.iter_mut().flat_map(BTreeMap::values_mut) {
+            for pooled in self.uncommitted.iter_mut().flat_map(|owned| owned.by_id.values_mut()) {
                 pooled.attesters = ValidatorMask::EMPTY;
             }
         }
-        self.uncommitted.resize_with(context.validators.get_count(), BTreeMap::new);
+        self.uncommitted.resize_with(context.validators.get_count(), Default::default);
         self.context = context;
     }
 
     pub fn get_batch(&self, id: &BatchId) -> Option<&PooledBatch> {
-        self.uncommitted.get(id.owner.to_usize())?.get(id)
+        self.uncommitted.get(id.owner.to_usize())?.by_id.get(id)
     }
 
     pub fn get_batch_mut(&mut self, id: &BatchId) -> Option<&mut PooledBatch> {
-        self.uncommitted.get_mut(id.owner.to_usize())?.get_mut(id)
+        self.uncommitted.get_mut(id.owner.to_usize())?.by_id.get_mut(id)
     }
 
     pub fn iter_owned_batches(&self, owner: ValidatorIndex) -> impl Iterator<Item = &PooledBatch> {
-        self.uncommitted.get(owner.to_usize()).into_iter().flat_map(BTreeMap::values)
+        self.uncommitted.get(owner.to_usize()).into_iter().flat_map(|owned| owned.by_id.values())
     }
 
     pub fn iter_batches(&self) -> impl Iterator<Item = &PooledBatch> {
-        self.uncommitted.iter().flat_map(BTreeMap::values)
+        self.uncommitted.iter().flat_map(|owned| owned.by_id.values())
     }
 
     pub fn get_committed_height(&self, id: &BatchId) -> Option<Height> {
@@ -152,7 +176,7 @@ impl BatchPool {
 
     /// Returns whether a future block could hold the batch and the pool does not.
     pub fn is_missing(&self, id: &BatchId) -> bool {
-        self.uncommitted.get(id.owner.to_usize()).is_some_and(|owned| !owned.contains_key(id))
+        self.uncommitted.get(id.owner.to_usize()).is_some_and(|owned| !owned.by_id.contains_key(id))
             && !self.committed.contains_key(id)
             && !id.is_expired_at(self.committed_time_ms, &self.context.parameters)
     }
@@ -178,14 +202,14 @@ impl BatchPool {
     /// Returns whether the batch is missing and fits its owner's limits, and counts it toward the rate.
     pub fn reserve_capacity(&mut self, now: MonotonicTime, id: &BatchId) -> bool {
         if !self.is_missing(id)
-            || self.uncommitted[id.owner.to_usize()].len() >= MAX_UNCOMMITTED_BATCH_COUNT
+            || self.uncommitted[id.owner.to_usize()].by_id.len() >= MAX_UNCOMMITTED_BATCH_COUNT
         {
             return false;
         }
         // Each kind of slot has its own backlog, so that transfers cannot displace bids.
-        let owned = self.uncommitted[id.owner.to_usize()].keys().chain([id]);
+        let owned = &self.uncommitted[id.owner.to_usize()];
         let backlog_bytes =
-            sum_bytes(owned.filter(|it| it.is_in_bid_slot() == id.is_in_bid_slot()));
+            owned.size_bytes[usize::from(id.is_in_bid_slot())] + u64::from(id.size_bytes);
         self.limits.get_mut(id.owner.to_usize()).is_some_and(|limits| {
             // The overdraft depends only on stake, so it needs little slack.
             let overdraft_bytes = limits.allowance.rate.get_granted_overdraft_bytes() / 4 * 5;
@@ -201,9 +225,11 @@ impl BatchPool {
 
     /// Returns whether the blocks up to the present could hold the batch and its owner's earlier ones.
     pub fn is_committable(&self, id: &BatchId) -> bool {
-        let owner = id.owner.to_usize();
         self.get_allowance(id.owner).is_some_and(|allowance| {
-            sum_bytes(self.uncommitted[owner].range(..=id).map(|(id, _)| id))
+            let owned = &self.uncommitted[id.owner.to_usize()];
+            // The batch is usually the newest, so few are later.
+            let later = owned.by_id.keys().rev().take_while(|&other| other > id);
+            owned.size_bytes.iter().sum::<u64>() - sum_bytes(later)
                 <= allowance.committable_bytes + allowance.rate.get_granted_overdraft_bytes()
         })
     }
@@ -263,7 +289,7 @@ impl BatchPool {
             attesters,
             arrived_at,
         };
-        self.uncommitted[id.owner.to_usize()].entry(id).or_insert(pooled)
+        self.uncommitted[id.owner.to_usize()].insert_batch(pooled)
     }
 
     pub fn record_attestation(&mut self, attester: ValidatorIndex, id: &BatchId) {
@@ -280,8 +306,8 @@ impl BatchPool {
     }
 
     fn iter_verifications(&self) -> impl Iterator<Item = (&BatchId, MonotonicTime)> {
-        self.uncommitted.iter().flatten().filter_map(|(id, pooled)| match pooled.state {
-            SignatureState::Verifying { started_at } => Some((id, started_at)),
+        self.iter_batches().filter_map(|pooled| match pooled.state {
+            SignatureState::Verifying { started_at } => Some((&pooled.batch.id, started_at)),
             _ => None,
         })
     }
@@ -310,6 +336,7 @@ impl BatchPool {
         for (owner, owned) in self.uncommitted.iter().enumerate() {
             // In a stall nearly all batches are expired, so the search starts at the newest.
             let unexpired = owned
+                .by_id
                 .iter()
                 .rev()
                 .take_while(|(id, _)| !id.is_expired_at(close_ms, &self.context.parameters));
@@ -338,14 +365,14 @@ impl BatchPool {
         self.committed_time_ms = time_ms;
         self.committed.retain(|id, _| !id.is_expired_at(time_ms, parameters));
         for listed in &record.batches {
-            self.uncommitted[listed.id.owner.to_usize()].remove(&listed.id);
+            self.uncommitted[listed.id.owner.to_usize()].remove_batch(&listed.id);
             self.committed.insert(listed.id, record.header.height);
         }
         for owned in &mut self.uncommitted {
-            while let Some(oldest) = owned.first_entry()
-                && oldest.key().is_expired_at(time_ms, parameters)
+            while let Some((&oldest, _)) = owned.by_id.first_key_value()
+                && oldest.is_expired_at(time_ms, parameters)
             {
-                oldest.remove();
+                owned.remove_batch(&oldest);
             }
         }
     }
