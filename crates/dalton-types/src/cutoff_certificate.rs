@@ -284,10 +284,9 @@ impl CutoffCertificate {
                 (statement.validator, content, statement.signature)
             }))?;
         }
-        let signed_votes = self.votes.votes.iter().enumerate().map(|(index, vote)| {
-            let batches = self.votes.unpack_vote(vote).batches;
-            let shown = ListDigest::iter_lists(&batches).map(|(digest, _)| digest);
-            let lists = shown.chain(self.omitted_lists[index].iter().copied());
+        let votes = self.votes.votes.iter().zip(self.votes.iter_list_digests());
+        let signed_votes = votes.enumerate().map(|(index, (vote, shown))| {
+            let lists = shown.into_iter().chain(self.omitted_lists[index].iter().copied());
             let content = CutoffVoteContent::new(vote.reading, lists, self.bid_statements[index]);
             (vote.reading.validator, content, vote.signature)
         });

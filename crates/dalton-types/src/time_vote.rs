@@ -1,11 +1,13 @@
 //! Time votes: a validator's clock reading at a close, and the batches that it held.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, ChainContext, Digest, Domain, MAX_SKIPS_PER_CERTIFICATE, QuorumError, Signable,
-    Signature, Signer, Timestamp, ValidatorIndex, encode,
+    BatchId, ChainContext, Digest, Domain, ListDigest, MAX_SKIPS_PER_CERTIFICATE, QuorumError,
+    Signable, Signature, Signer, Timestamp, ValidatorIndex, encode,
 };
 
 /// The most batches of one owner that a time vote may list.
@@ -239,6 +241,27 @@ impl TimeVoteSet {
     /// Returns what `vote` signed. The set must have passed [`Self::check_structure`].
     pub fn get_content(&self, vote: &PackedTimeVote) -> TimeVoteContent {
         create_content(vote.reading, &self.unpack_vote(vote).batches)
+    }
+
+    /// Yields, for each vote, the digests of its owners' lists. Votes mostly agree, so each distinct
+    /// list is hashed once. The set must have passed [`Self::check_structure`].
+    pub(crate) fn iter_list_digests(&self) -> impl Iterator<Item = Vec<ListDigest>> {
+        let mut digests = BTreeMap::<Vec<usize>, ListDigest>::new();
+        self.votes.iter().map(move |vote| {
+            let load_digest = |indexes: &[usize]| {
+                digests.get(indexes).copied().or_else(|| {
+                    let ids = Vec::from_iter(indexes.iter().map(|&index| self.dictionary[index]));
+                    let (digest, _) = ListDigest::iter_lists(&ids).next()?;
+                    Some(*digests.entry(indexes.to_vec()).or_insert(digest))
+                })
+            };
+            Vec::from_iter(vote.iter_indexes())
+                .chunk_by(|&left, &right| {
+                    self.dictionary[left].owner == self.dictionary[right].owner
+                })
+                .filter_map(load_digest)
+                .collect()
+        })
     }
 
     /// Verifies that this is a well-formed quorum of signed votes from distinct validators.
