@@ -20,13 +20,17 @@ pub(super) const MAX_PAYLOAD_BYTES: usize = 64 << 10;
 pub(super) const MAX_REQUESTED_CHUNK_COUNT: usize = 96;
 
 /// Each owner has two chunk sequences, so that a batch of bids can overtake the open batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum StreamKind {
     Regular,
     Bids,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct ChunkId {
     pub owner: ValidatorIndex,
     pub kind: StreamKind,

@@ -1,20 +1,20 @@
 //! When a validator held every chunk of a streamed batch. It may store the batch in a later event,
 //! and the checker must not rely on the arrival time that the validator itself notes.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dalton_consensus::dissemination::{Chunk, ChunkId};
 use dalton_types::{BatchId, ClockReading, MonotonicTime};
+use foldhash::HashMap;
 
 const RETENTION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct ChunkArrivals {
     /// Of the first copy of each chunk whose batch is not stored yet, with the size of its payload.
-    arrivals: BTreeMap<ChunkId, (ClockReading, usize)>,
+    arrivals: HashMap<ChunkId, (ClockReading, usize)>,
     /// Each batch's last chunk, and the count of its earlier ones.
-    ends: BTreeMap<BatchId, (ChunkId, u32)>,
+    ends: HashMap<BatchId, (ChunkId, u32)>,
 }
 
 impl ChunkArrivals {
