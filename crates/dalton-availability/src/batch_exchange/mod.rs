@@ -178,7 +178,7 @@ impl BatchExchange {
         let last_slot_ms = close_ms.add_ms(MAX_OBSERVED_SLOT_LEAD_MS);
         self.pool.list_batches(kind, close_ms, closed_at, |id| {
             id.flush_ms <= last_slot_ms
-                && self.signatures.find_id(id.owner, id.flush_ms) == Some(id)
+                && self.signatures.contains_id(id)
                 && !self.is_owner_excluded(env, chain, id.owner)
         })
     }

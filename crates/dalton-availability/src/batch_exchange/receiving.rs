@@ -57,7 +57,7 @@ impl BatchExchange {
             return BatchArrival::NotAwaited;
         }
         // Only the signature shows that the current holder of the owner's index attests the batch.
-        if self.signatures.get_signed_id(&id).is_none() {
+        if !self.signatures.contains_id(&id) {
             verifiers = ValidatorMask::EMPTY;
         }
         self.store_batch(env, chain, id.owner, batch, verifiers, received_at)

@@ -41,6 +41,10 @@ impl SignatureRegistry {
         self.find_in_slot(id.owner, id.flush_ms).filter(|signed| signed.id == *id)
     }
 
+    pub fn contains_id(&self, id: &BatchId) -> bool {
+        self.find_id(id.owner, id.flush_ms) == Some(id)
+    }
+
     pub fn find_id(&self, owner: ValidatorIndex, slot_ms: Timestamp) -> Option<&BatchId> {
         self.by_slot.get(&(owner, slot_ms))
     }
@@ -144,7 +148,7 @@ impl BatchExchange {
         {
             return false;
         }
-        if self.signatures.get_signed_id(&signed.id).is_some() {
+        if self.signatures.contains_id(&signed.id) {
             return true;
         }
         let ignored_until = self.signatures.ignored_until.entry(sender).or_default();
@@ -161,7 +165,7 @@ impl BatchExchange {
 
     /// Returns whether this validator has proof that the owner created the batch.
     pub fn is_known_batch(&self, id: &BatchId) -> bool {
-        self.signatures.find_id(id.owner, id.flush_ms) == Some(id)
+        self.signatures.contains_id(id)
             || self.pool.get_batch(id).is_some()
             || self.pool.get_committed_height(id).is_some()
     }
