@@ -68,12 +68,12 @@ pub trait BatchSource<M>: BatchLookup {
     /// Lets the validators fetch `ids` from each other, and returns `true`, if they have at least `min_bytes`.
     fn share_fetch(&mut self, ids: &[BatchId], min_bytes: u64) -> bool;
 
-    /// Asks `voter`, which has listed `ids`, for the owners' signatures that this validator lacks.
+    /// Asks `voter`, which has listed `unknown_ids`, for their owners' signatures.
     fn request_signatures(
         &self,
         env: &mut OwnedEnvironment<M>,
         chain: &impl ChainView,
         voter: ValidatorIndex,
-        ids: &[BatchId],
+        unknown_ids: &[BatchId],
     );
 }

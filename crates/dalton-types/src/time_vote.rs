@@ -80,9 +80,10 @@ fn create_content(reading: TimeReading, batches: &[BatchId]) -> TimeVoteContent 
 }
 
 fn encode_batch_ids(batches: &[BatchId]) -> Vec<u8> {
-    const LENGTH_PREFIX_BYTES: usize = 4;
-    let mut bytes = encode(batches);
-    bytes.drain(..LENGTH_PREFIX_BYTES);
+    let mut bytes = Vec::with_capacity(batches.len() * BATCH_ID_BYTES);
+    for id in batches {
+        borsh::to_writer(&mut bytes, id).expect("a Vec accepts all writes");
+    }
     bytes
 }
 
@@ -101,6 +102,10 @@ pub struct PackedTimeVote {
 impl PackedTimeVote {
     pub fn lists_index(&self, index: usize) -> bool {
         self.bitmap.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+    }
+
+    pub fn count_listings(&self) -> usize {
+        self.bitmap.iter().map(|byte| byte.count_ones() as usize).sum()
     }
 
     /// Returns the dictionary indexes that the vote lists, in ascending order.
@@ -179,7 +184,8 @@ impl TimeVoteSet {
 
     /// Expands one of `self.votes`. The set must have passed [`Self::check_structure`].
     pub fn unpack_vote(&self, vote: &PackedTimeVote) -> TimeVote {
-        let batches = vote.iter_indexes().map(|index| self.dictionary[index]).collect();
+        let mut batches = Vec::with_capacity(vote.count_listings());
+        batches.extend(vote.iter_indexes().map(|index| self.dictionary[index]));
         TimeVote { reading: vote.reading, batches, signature: vote.signature }
     }
 
@@ -269,7 +275,8 @@ impl TimeVoteSet {
         self.check_structure(context)?;
         // Validators that held the same batches share one list hash.
         let mut hashes: Vec<(&[u8], Digest)> = Vec::new();
-        let (encoded_ids, mut listed_bytes) = (encode_batch_ids(&self.dictionary), Vec::new());
+        let (encoded_ids, mut listed_bytes) =
+            (encode_batch_ids(&self.dictionary), Vec::with_capacity(self.dictionary.len()));
         let (encoded_ids, _) = encoded_ids.as_chunks::<BATCH_ID_BYTES>();
         let signed_messages = self.votes.iter().map(|vote| {
             let known =

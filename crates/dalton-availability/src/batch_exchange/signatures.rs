@@ -178,11 +178,9 @@ impl BatchExchange {
         env: &mut Environment,
         chain: &impl ChainView,
         voter: ValidatorIndex,
-        listed_ids: &[BatchId],
+        unknown_ids: &[BatchId],
     ) {
-        let unknown = listed_ids
-            .iter()
-            .filter(|id| !self.is_known_batch(id) && !self.is_owner_excluded(env, chain, id.owner));
+        let unknown = unknown_ids.iter().filter(|id| !self.is_owner_excluded(env, chain, id.owner));
         let (mut ids, mut overdue): (Vec<BatchId>, Vec<_>) =
             unknown.partition(|id| self.signatures.find_in_slot(id.owner, id.flush_ms).is_some());
         ids.dedup_by_key(|id| id.owner);

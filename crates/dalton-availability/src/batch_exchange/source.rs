@@ -71,8 +71,8 @@ impl<M: From<Message> + 'static> BatchSource<M> for BatchExchange {
         env: &mut OwnedEnvironment<M>,
         chain: &impl ChainView,
         voter: ValidatorIndex,
-        ids: &[BatchId],
+        unknown_ids: &[BatchId],
     ) {
-        self.request_signatures(env, chain, voter, ids);
+        self.request_signatures(env, chain, voter, unknown_ids);
     }
 }

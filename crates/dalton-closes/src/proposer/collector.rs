@@ -178,13 +178,14 @@ impl TimeVoteCollector {
         self.context = context;
     }
 
-    /// Adds the votes of a set that has passed `check_structure` and holds only `sender`'s.
+    /// Adds the votes of a set that has passed `check_structure` and holds only `sender`'s. Returns the
+    /// listed ids that are unknown.
     pub fn insert_votes(
         &mut self,
         sender: ValidatorIndex,
         set: &Arc<TimeVoteSet>,
         is_known: impl Fn(&BatchId) -> bool,
-    ) {
+    ) -> Vec<BatchId> {
         let unknown: Vec<_> =
             (0..set.dictionary.len()).filter(|&index| !is_known(&set.dictionary[index])).collect();
         let votes = &mut self.votes[sender.to_usize()];
@@ -209,6 +210,7 @@ impl TimeVoteCollector {
             vote_count += 1;
             vote_count <= MAX_VOTE_COUNT && total_bytes <= MAX_VOTE_BYTES
         });
+        unknown.into_iter().map(|index| set.dictionary[index]).collect()
     }
 
     /// `set` must hold one verified vote.
@@ -260,8 +262,7 @@ impl TimeVoteCollector {
 
     /// Returns how many ids the first votes in `period` list, counted once per vote.
     pub fn count_listings(&self, period: Period) -> u64 {
-        let bytes = self.iter_first_votes(period).flat_map(|it| &it.get_vote().bitmap);
-        bytes.map(|byte| u64::from(byte.count_ones())).sum()
+        self.iter_first_votes(period).map(|it| it.get_vote().count_listings() as u64).sum()
     }
 
     /// Yields the reading of each validator's first vote in `period`, which may be unverified.

@@ -177,9 +177,10 @@ impl Proposer {
             return log_invalid_message(sender, error);
         }
         self.inquiry.handle_votes(env, batches, sender, votes);
-        self.collector.insert_votes(sender, votes, |id| batches.is_known_batch(id));
+        let unknown_ids =
+            self.collector.insert_votes(sender, votes, |id| batches.is_known_batch(id));
         if self.is_leading() {
-            batches.request_signatures(env, chain, sender, &votes.dictionary);
+            batches.request_signatures(env, chain, sender, &unknown_ids);
         }
         // An attempt costs milliseconds with long lists, so votes that are queued together share one.
         env.timers.schedule(Timer::Propose, env.now.monotonic);

@@ -8,7 +8,7 @@ use dalton_consensus::Message;
 use dalton_consensus::cutoff::CutoffMessage;
 use dalton_types::{
     BatchId, Digest, MAX_VALIDATOR_COUNT, PackedTimeVote, Signature, TimeReading, TimeVoteSet,
-    Timestamp, ValidatorIndex, ValidatorMask, encode,
+    Timestamp, ValidatorIndex, ValidatorMask, encode, get_encoded_size,
 };
 
 /// A message with more ids is sent in full, which bounds what a small message can expand to.
@@ -106,7 +106,9 @@ pub fn hash_dictionaries(message: &Message) -> Digest {
     let sets = list_sets(message).into_iter();
     let parts: Vec<_> =
         sets.map(|set| (&set.dictionary, Vec::from_iter(set.iter_readings()))).collect();
-    Digest::hash_bulk(&encode(&parts))
+    let mut bytes = Vec::with_capacity(get_encoded_size(&parts));
+    borsh::to_writer(&mut bytes, &parts).expect("a Vec accepts all writes");
+    Digest::hash_bulk(&bytes)
 }
 
 impl CompactMessage {
@@ -154,7 +156,8 @@ impl CompactMessage {
         let (mut message, mut unknown_slots) = (self.envelope.clone(), Vec::new());
         let parts = layouts.iter().zip(&self.sets);
         for (set, (layout, part)) in list_sets_mut(&mut message).into_iter().zip(parts) {
-            set.dictionary.clone_from(&part.full_ids);
+            set.dictionary = Vec::with_capacity(layout.count_references() + part.full_ids.len());
+            set.dictionary.extend(&part.full_ids);
             let owners = layout.references.iter().fold(ValidatorMask::EMPTY, |all, it| all | it.1);
             for owner in owners.iter_indexes() {
                 let owned = layout.references.iter().filter(|(_, owners)| owners.contains(owner));
@@ -186,8 +189,7 @@ impl CompactMessage {
         let layouts: Vec<Layout> = borsh::from_slice(&bytes.ok()?).ok()?;
         let mut total_count = 0;
         let is_consistent = |(layout, part): (&Layout, &IncompressiblePart)| {
-            let reference_counts = layout.references.iter().map(|(_, owners)| owners.get_count());
-            let id_count = part.full_ids.len() + reference_counts.sum::<usize>();
+            let id_count = part.full_ids.len() + layout.count_references();
             let vote_count = part.signatures.len();
             total_count += id_count;
             total_count <= MAX_ID_COUNT
@@ -203,6 +205,10 @@ impl CompactMessage {
 }
 
 impl Layout {
+    fn count_references(&self) -> usize {
+        self.references.iter().map(|(_, owners)| owners.get_count()).sum()
+    }
+
     fn expand_votes(&self, signatures: &[Signature], id_count: usize) -> Vec<PackedTimeVote> {
         let column_bytes = signatures.len().div_ceil(8);
         let expand_vote = |(vote_index, (&reading, &signature)): (usize, _)| {
