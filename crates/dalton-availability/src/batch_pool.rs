@@ -444,6 +444,27 @@ mod tests {
     }
 
     #[test]
+    fn only_an_owners_earlier_uncommitted_batches_keep_one_from_being_committable() {
+        let mut pool = create_pool();
+        let mut ids = Vec::new();
+        for mut batch in iter_empty_batches(0).take(4) {
+            batch.id.size_bytes = 800_000;
+            ids.push(batch.id);
+            let batch = Arc::new(batch);
+            for _ in 0..2 {
+                pool.insert_batch(Arc::clone(&batch), ValidatorMask::EMPTY, MonotonicTime(0));
+            }
+        }
+        let count_committable =
+            |pool: &BatchPool| ids.iter().take_while(|id| pool.is_committable(id)).count();
+        assert_eq!(count_committable(&pool), 2);
+        for _ in 0..2 {
+            pool.uncommitted[0].remove_batch(&ids[0]);
+            assert_eq!(count_committable(&pool), 3);
+        }
+    }
+
+    #[test]
     fn early_verification_is_limited_to_the_bucket_and_a_large_batch_waits_for_a_short_queue() {
         let (mut pool, now) = (create_pool(), MonotonicTime(0));
         let mut try_verify = |owner, size_bytes| {
