@@ -9,6 +9,7 @@ mod audit;
 mod client;
 pub mod cluster;
 mod controls;
+mod ed25519;
 mod files;
 mod ledger;
 mod peer;
@@ -38,7 +39,7 @@ pub struct Target {
     base_heap_mib: u64,
 }
 
-pub const TARGETS: [Target; 20] = [
+pub const TARGETS: [Target; 21] = [
     // A frame is allocated at its length prefix, within the limit of its priority.
     Target::new("peer_stream", peer::create_streams, peer::check_stream, 14),
     Target::new("peer_packet", transport::create_packets, transport::check_packet, 2),
@@ -65,6 +66,8 @@ pub const TARGETS: [Target; 20] = [
     Target::new("sealing", sealing::create_inputs, sealing::check_input, 16),
     Target::new("calibration", cluster::create_calibrations, cluster::check_calibration, 16),
     Target::new("archive_objects", archive::create_objects, archive::check_object, 4),
+    // The cache of decompressed keys takes 6.5 MB.
+    Target::new("ed25519", ed25519::create_groups, ed25519::check_group, 8),
 ];
 
 impl Target {

@@ -81,4 +81,5 @@ define_tests! {
     sealing: 150,
     calibration: 200,
     archive_objects: 5000,
+    ed25519: 1000,
 }

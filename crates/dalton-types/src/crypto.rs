@@ -200,14 +200,36 @@ impl BidSigner for AccountSigner {
     }
 }
 
-/// Verifies with [`Ed25519Backend::detect_fastest`].
+/// Verifies with [`Ed25519Backend::detect_fastest`]. A rejection voids a whole batch, so one by the
+/// newer library counts only if `curve25519-dalek` agrees.
 #[derive(Clone, Copy, Debug)]
 pub struct Ed25519;
 
 impl SignatureScheme for Ed25519 {
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
-        Ed25519Backend::detect_fastest().verify_all(checks)
+        match Ed25519Backend::detect_fastest() {
+            Ed25519Backend::Dalek => Ed25519Backend::Dalek.verify_all(checks),
+            fastest => verify_with_confirmation(&fastest, &Ed25519Backend::Dalek, checks),
+        }
     }
+}
+
+/// Returns the verdict of `reference` if `fastest` rejects `checks`. Unless the two disagree,
+/// `reference` verifies only one signature, which a bisection with `fastest` finds.
+fn verify_with_confirmation(
+    fastest: &impl SignatureScheme,
+    reference: &impl SignatureScheme,
+    checks: &[SignatureCheck],
+) -> bool {
+    if fastest.verify_all(checks) {
+        return true;
+    }
+    let mut suspects = checks;
+    while suspects.len() > 1 {
+        let (left, right) = suspects.split_at(suspects.len() / 2);
+        suspects = if fastest.verify_all(left) { right } else { left };
+    }
+    reference.verify_all(suspects) && reference.verify_all(checks)
 }
 
 impl SignatureScheme for Ed25519Backend {
@@ -260,5 +282,42 @@ impl BidSigner for PrivateKey {
 impl std::fmt::Debug for PrivateKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "PrivateKey(for {})", self.get_public_key())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    /// Rejects the signatures whose first byte is among the first field, and counts what it verifies.
+    struct RejectingScheme<'a>(&'a [u8], AtomicUsize);
+
+    impl SignatureScheme for RejectingScheme<'_> {
+        fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
+            self.1.fetch_add(checks.len(), Ordering::Relaxed);
+            !checks.iter().any(|check| self.0.contains(&check.signature.0[0]))
+        }
+    }
+
+    #[test]
+    fn a_rejection_counts_only_if_the_reference_confirms_it() {
+        let checks = Vec::from_iter((0..13).map(|index| SignatureCheck {
+            domain: Domain::Transaction,
+            digest: Digest::ZERO,
+            public_key: PublicKey::ZERO,
+            signature: Signature([index; 64]),
+        }));
+        let verify_checks = |rejected: &[u8], invalid: &[u8]| {
+            let [fastest, reference] = [rejected, invalid].map(|it| RejectingScheme(it, 0.into()));
+            (verify_with_confirmation(&fastest, &reference, &checks), reference.1.into_inner())
+        };
+        assert_eq!(verify_checks(&[], &[]), (true, 0));
+        for index in 0..13 {
+            assert_eq!(verify_checks(&[index], &[index]), (false, 1));
+            assert_eq!(verify_checks(&[index], &[]), (true, 14));
+        }
+        assert_eq!(verify_checks(&[2, 9], &[9]), (false, 14));
     }
 }
