@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 pub use dalton_ed25519::Ed25519Backend;
 use dalton_ed25519::SignedMessage;
-use ed25519_dalek::{Signer as _, SigningKey};
 use zeroize::Zeroizing;
 
 use crate::Digest;
@@ -244,9 +244,15 @@ impl SignatureScheme for Ed25519Backend {
     }
 }
 
-/// An Ed25519 private key, erased from memory when dropped.
+/// An Ed25519 private key, erased from memory when its last clone is dropped. AWS-LC signs with it,
+/// in less than half of `ed25519-dalek`'s time.
 #[derive(Clone)]
-pub struct PrivateKey(SigningKey);
+pub struct PrivateKey(Arc<SecretParts>);
+
+struct SecretParts {
+    key_pair: Ed25519KeyPair,
+    seed: Zeroizing<[u8; 32]>,
+}
 
 impl PrivateKey {
     pub fn generate() -> Self {
@@ -255,21 +261,25 @@ impl PrivateKey {
 
     /// Derives the key from an RFC 8032 seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(seed))
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
+        Self(Arc::new(SecretParts { key_pair, seed: Zeroizing::new(*seed) }))
     }
 
     pub fn get_seed(&self) -> &[u8; 32] {
-        self.0.as_bytes()
+        &self.0.seed
     }
 }
 
 impl Signer for PrivateKey {
     fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(
+            self.0.key_pair.public_key().as_ref().try_into().expect("a public key has 32 bytes"),
+        )
     }
 
     fn sign_digest(&self, domain: Domain, digest: &Digest) -> Signature {
-        Signature(self.0.sign(&domain.create_signed_bytes(digest)).to_bytes())
+        let signature = self.0.key_pair.sign(&domain.create_signed_bytes(digest));
+        Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
 }
 
