@@ -43,6 +43,11 @@ impl<S> Mailbox<S> {
         output
     }
 
+    pub fn update_and_wake_all(&self, update: impl FnOnce(&mut S)) {
+        update(&mut self.guarded.lock().state);
+        self.updated.notify_all();
+    }
+
     /// Applies `update`, and wakes a consumer only if it returns `true`.
     pub fn update_and_wake_if(&self, update: impl FnOnce(&mut S) -> bool) {
         let should_wake = update(&mut self.guarded.lock().state);

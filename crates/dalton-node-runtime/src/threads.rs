@@ -4,6 +4,7 @@ use std::io;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -168,8 +169,12 @@ fn increase_nice_value(increment: i32) {
 }
 
 fn request_timer_priority(name: &str) {
+    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+
     let result = set_real_time_priority(TIMER_PRIORITY);
-    if let Err(error) = result.or_else(|_| set_real_time_priority(VOTE_PRIORITY)) {
+    if let Err(error) = result.or_else(|_| set_real_time_priority(VOTE_PRIORITY))
+        && !HAS_WARNED.swap(true, Ordering::Relaxed)
+    {
         tracing::warn!(
             thread = name,
             %error,

@@ -1,4 +1,6 @@
-//! The machine's clocks, and the thread that reads them at each close.
+//! The machine's clocks, and the threads that read them at each close.
+
+mod affinity;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -10,6 +12,7 @@ use dalton_queues::CloseDeadlines;
 use dalton_types::{ClockReading, MonotonicTime, SourceTime};
 use dalton_validator::Event;
 
+use self::affinity::{list_allowed_cpus, partition_cpus, restrict_thread};
 use crate::SourceClockEmulation;
 use crate::clock_error_bound::read_cached_error_bound_ns;
 use crate::inbox::Inbox;
@@ -118,8 +121,12 @@ fn read_host_clocks() -> (RawInstant, SystemTime) {
     }
 }
 
-/// Arms the close thread. That thread does nothing else, so that no other work can delay the clock
-/// reading that the validator signs.
+/// Arms the close threads. They do nothing else, so that no other work can delay the clock reading
+/// that the validator signs.
+///
+/// A timer fires on the CPU where its thread went to sleep, and a hypervisor can suspend that CPU for
+/// milliseconds, whatever the thread's priority. So several threads wait on different CPUs, and the first
+/// that wakes takes the reading. See `journal/close-timers.md`.
 pub(crate) struct CloseTimer {
     mailbox: Arc<Mailbox<CloseDeadlines>>,
     armed_deadline: Option<MonotonicTime>,
@@ -132,23 +139,24 @@ impl CloseTimer {
         inbox: Inbox,
     ) -> Result<Self, NodeError> {
         let timer = Self { mailbox: threads.create_mailbox(), armed_deadline: None };
-        let (mailbox, clock) = (timer.mailbox.clone(), clock.clone());
-        threads.spawn_thread("close", ThreadPriority::RealTime, move || {
-            let poll_deadline = |deadlines: &mut CloseDeadlines| {
-                let reading = clock.read_clocks();
-                match deadlines.find_deadline() {
-                    Some(deadline) if deadline <= reading.monotonic => {
+        for cpus in partition_cpus(list_allowed_cpus()) {
+            let (mailbox, clock, inbox) = (timer.mailbox.clone(), clock.clone(), inbox.clone());
+            threads.spawn_thread("close", ThreadPriority::RealTime, move || {
+                restrict_thread(&cpus);
+                // The event is pushed under the lock, so that the readings stay in order.
+                mailbox.wait_for_work(|deadlines| {
+                    let reading = clock.read_clocks();
+                    if deadlines.find_deadline().is_some_and(|due| due <= reading.monotonic) {
                         deadlines.last_read_at = reading.monotonic;
-                        Poll::Ready(reading)
+                        inbox.push_event(Event::Close(reading), None);
                     }
-                    deadline => Poll::Pending(deadline.map(|due| clock.get_wake_time(due))),
-                }
-            };
-            while let Some(reading) = mailbox.wait_for_work(poll_deadline) {
-                inbox.push_event(Event::Close(reading), None);
-            }
-            Ok(())
-        })?;
+                    Poll::<()>::Pending(
+                        deadlines.find_deadline().map(|due| clock.get_wake_time(due)),
+                    )
+                });
+                Ok(())
+            })?;
+        }
         Ok(timer)
     }
 
@@ -161,7 +169,7 @@ impl CloseTimer {
     ) {
         let previous = std::mem::replace(&mut self.armed_deadline, deadline);
         if previous != deadline {
-            self.mailbox.update_state(|deadlines| {
+            self.mailbox.update_and_wake_all(|deadlines| {
                 deadlines.replace_deadline(previous, deadline, cutoff_deadlines, interval_ms)
             });
         }
@@ -171,6 +179,24 @@ impl CloseTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn all_threads_together_report_each_deadline_at_most_once_and_in_order() {
+        let (mut threads, clock) = (ThreadGroup::default(), NodeClock::new(Default::default()));
+        let (inbox, mut round) = (Inbox::new(&threads), crate::inbox::Round::default());
+        let mut timer = CloseTimer::start(&mut threads, &clock, inbox.clone()).unwrap();
+        timer.set_deadline(Some(MonotonicTime(5_000_000)), &[], 5);
+        let mut period_numbers = Vec::new();
+        while period_numbers.len() < 20 {
+            inbox.take_round(&mut round, Instant::now() + Duration::from_secs(30));
+            assert!(!round.events.is_empty(), "no close event within 30 s");
+            for (event, _) in round.events.drain(..) {
+                let Event::Close(reading) = event else { panic!("expected Event::Close") };
+                period_numbers.push(reading.monotonic.0 / 5_000_000);
+            }
+        }
+        assert!(period_numbers.is_sorted_by(|left, right| left < right), "{period_numbers:?}");
+    }
 
     #[test]
     fn a_converted_deadline_is_never_early_under_drift() {
