@@ -125,7 +125,7 @@ impl Default for Limits {
             max_pending_submissions: 500_000,
             verification_thread_count: None,
             min_free_disk_mib: 1024,
-            reserved_memory_mib: 320,
+            reserved_memory_mib: 768,
             real_time_threads: true,
         }
     }
