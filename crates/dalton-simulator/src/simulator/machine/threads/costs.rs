@@ -44,7 +44,7 @@ fn get_unit_cost_ns(work: Work) -> f64 {
         Work::DecodedTransactions => 150.0,
         Work::BatchIdComparisons => 22.0,
         Work::BatchIdTests => 20.0,
-        Work::CreatedSignatures => 17_000.0,
+        Work::CreatedSignatures => 7_500.0,
         Work::SignatureGroups => 17_000.0,
         Work::VerifiedSignatures => 8_000.0,
         Work::VerifiedKeys => 7_000.0,
