@@ -68,6 +68,7 @@ PROMISES = (
     Promise(auctions.check_auction_lifecycle, is_required=True),
     Promise(auctions.check_auction_controls, is_required=True),
     Promise(auctions.check_auction_awards, is_required=True),
+    Promise(auctions.check_member_limits, is_required=True),
     Promise(auctions.check_auctions_end, is_required=True),
     Promise(auctions.check_auctions_open),
     Promise(auctions.check_no_early_opening, is_required=True),

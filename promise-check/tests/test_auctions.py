@@ -23,6 +23,7 @@ from promise_check.formats.auctions import (
     Award,
     BidContent,
     BidOutcome,
+    BidStatus,
     Loan,
     Phase,
     Proration,
@@ -70,6 +71,18 @@ def test_wrong_bid_in_settlement(recording: Evidence, name: str) -> None:
     forged = replace(settlement, bids=BID_FORGERIES[name](settlement.bids[0]) + settlement.bids[1:])
     tampered = replace_event(recording, settlement, forged)
     assert_detected(auctions.check_auction_awards, recording, tampered, settlement.auction_id.hex())
+
+
+def test_valid_bid_beyond_a_members_limits(recording: Evidence) -> None:
+    def is_limited(bid: BidOutcome) -> bool:
+        return bid.status >= BidStatus.KEY_TERM_LIMIT_EXCEEDED
+
+    settlement = find_event(recording, Settlement, lambda item: any(map(is_limited, item.bids)))
+    bids = (
+        replace(bid, status=BidStatus.VALID) if is_limited(bid) else bid for bid in settlement.bids
+    )
+    tampered = replace_event(recording, settlement, replace(settlement, bids=tuple(bids)))
+    assert_detected(auctions.check_member_limits, recording, tampered, settlement.auction_id.hex())
 
 
 def test_omitted_bidder(recording: Evidence) -> None:

@@ -1,6 +1,6 @@
 //! Checking and sealing bids.
 
-use dalton_auction::{FinalBid, clear_bids};
+use dalton_auction::{CheckOrder, FinalBid, clear_bids};
 use dalton_client::approvals::{BidDisclosure, OperationFile};
 use dalton_sealing::SealingError;
 use dalton_types::{AuctionId, BidContent, BidderLimits, ChainId, SealingKey};
@@ -13,9 +13,10 @@ use crate::errors::to_format_error;
 /// Returns the status that the ledger would give each of one bidder's bids, funds aside.
 #[pyfunction]
 pub fn list_bid_statuses(terms: &str, contents: &str) -> PyResult<String> {
-    let create_bid = |content| FinalBid { bidder_index: 0, content: Some(content) };
+    let create_bid = |content| FinalBid { content: Some(content), ..FinalBid::default() };
     let bids = Vec::from_iter(parse_json::<Vec<BidContent>>(contents)?.into_iter().map(create_bid));
-    Ok(format_json(clear_bids(&parse_json(terms)?, &bids, &[BidderLimits::default()]).statuses))
+    let (terms, limits) = (parse_json(terms)?, [BidderLimits::default()]);
+    Ok(format_json(clear_bids(&terms, CheckOrder::BestRate, &bids, &limits).statuses))
 }
 
 #[pyfunction]

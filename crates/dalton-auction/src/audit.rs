@@ -9,7 +9,7 @@ use dalton_types::{
     SealedAuction, TermsError, Timestamp, Transaction, TransactionId, TransactionResult,
 };
 
-use crate::checks::FinalBid;
+use crate::checks::{FinalBid, KeyCheck};
 use crate::clearing::clear_bids;
 use crate::events::{EventHeader, Target, list_final_indexes, resolve_events};
 use crate::opening::{OpenedStep, iter_opened_steps, open_contents};
@@ -72,7 +72,8 @@ pub enum AuditError {
 /// and compares the result and every bidder's settlement.
 ///
 /// The caller must have verified that `auction`, `settlements` and `revocations` are certified.
-/// The bidders' limits are taken from `settlements`.
+/// The bidders' limits are taken from `settlements`. So are the statuses that a key's limits cause,
+/// because those limits would show an auctioneer the rates that the bidder accepts.
 pub fn audit_auction(
     chain_id: ChainId,
     auction: &SealedAuction,
@@ -138,13 +139,20 @@ pub fn audit_auction(
     }
     steps.sort_unstable_by_key(|&(index, step, _)| (index, step.slot));
 
-    let create_bid = |&(_, step, bidder_index): &(_, OpenedStep, _)| FinalBid {
-        bidder_index,
-        content: step.content,
+    let mut recorded_bids: Vec<_> = settlements.iter().map(|it| it.bids.iter()).collect();
+    let create_bid = |&(_, step, bidder_index): &(_, OpenedStep, u32)| {
+        let OpenedStep { bid_id, version, content, .. } = step;
+        let key_check = match recorded_bids[bidder_index as usize].next() {
+            Some(bid) if bid.status.is_key_limit() && auction.has_rules_version_6 => {
+                KeyCheck::Failed(bid.status)
+            }
+            _ => KeyCheck::Unlimited,
+        };
+        FinalBid { bidder_index, bid_id, version, content, key_check }
     };
     let final_bids: Vec<_> = steps.iter().map(create_bid).collect();
     let limits: Vec<_> = settlements.iter().map(|settlement| settlement.limits).collect();
-    let clearing = clear_bids(&auction.terms, &final_bids, &limits);
+    let clearing = clear_bids(&auction.terms, auction.into(), &final_bids, &limits);
     let mut outcomes = vec![Vec::new(); settlements.len()];
     let cleared = clearing.statuses.into_iter().zip(clearing.awards);
     for ((index, step, bidder_index), (status, award)) in steps.into_iter().zip(cleared) {

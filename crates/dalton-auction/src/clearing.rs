@@ -1,11 +1,11 @@
 //! Awards the offering to the valid bids.
 
 use dalton_types::{
-    AuctionResult, AuctionTerms, BidAward, BidderLimits, ClearingTerms, Direction, EventStatus,
-    Pricing, Proration,
+    AuctionResult, AuctionTerms, BidAward, BidderLimits, ClearingTerms, EventStatus, Pricing,
+    Proration,
 };
 
-use crate::checks::{FinalBid, check_bids};
+use crate::checks::{CheckOrder, FinalBid, check_bids, rank_rate};
 use crate::proration::prorate_lots;
 
 /// `statuses` and `awards` have one element per bid.
@@ -18,9 +18,14 @@ pub struct Clearing {
 
 /// Checks and clears `bids`, which are in ledger order. `terms` must be valid, and `limits` has
 /// one element per bidder.
-pub fn clear_bids(terms: &AuctionTerms, bids: &[FinalBid], limits: &[BidderLimits]) -> Clearing {
+pub fn clear_bids(
+    terms: &AuctionTerms,
+    order: CheckOrder,
+    bids: &[FinalBid],
+    limits: &[BidderLimits],
+) -> Clearing {
     let mut clearing_terms = terms.clearing;
-    let statuses = check_bids(&clearing_terms, bids, limits);
+    let statuses = check_bids(&clearing_terms, order, bids, limits);
     let mut allocation = allocate_offering(&clearing_terms, bids, &statuses, limits.len());
     if allocation.sum_awards() > terms.get_max_awarded_cents().into() {
         clearing_terms.proration = Proration::LargestRemainder;
@@ -123,11 +128,7 @@ fn rank_demands(
         Some(Demand { bid_index, rate_ppm: content.rate_ppm, lots })
     };
     let mut demands: Vec<Demand> = bids.iter().enumerate().filter_map(create_demand).collect();
-    // The complement reverses the order and, unlike negation, cannot overflow.
-    demands.sort_by_key(|demand| match terms.direction {
-        Direction::LowestRateFirst => demand.rate_ppm,
-        Direction::HighestRateFirst => demand.rate_ppm.map(|rate_ppm| !rate_ppm),
-    });
+    demands.sort_by_key(|demand| rank_rate(terms.direction, demand.rate_ppm));
     if let Some(cap_cents) = terms.award_cap_cents {
         let mut unused_lots = vec![cap_cents / terms.lot_cents; bidder_count];
         for demand in demands.iter_mut().filter(|demand| demand.rate_ppm.is_some()) {

@@ -9,7 +9,7 @@ use dalton_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::accrual::Accrual;
-use crate::checks::{FinalBid, check_bids};
+use crate::checks::{CheckOrder, FinalBid, check_bids};
 use crate::clearing::allocate_offering;
 use crate::events::{EventHeader, Target, list_final_indexes, resolve_events};
 
@@ -22,6 +22,11 @@ pub struct AuctionFile {
     pub terms: ClearingTerms,
     /// In ledger order.
     pub events: Vec<AuctionEvent>,
+    #[serde(default)]
+    pub check_order: CheckOrder,
+    /// By bidder. One that is absent has no limit.
+    #[serde(default)]
+    pub limits: BTreeMap<String, BidderLimits>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +98,8 @@ pub enum FileError {
     InvalidTerms(#[from] TermsError),
     #[error("events[{0}] is a bid with neither amount_cents nor payload_malformed")]
     MissingAmount(usize),
+    #[error("limits names the bidder {0:?}, which has no event")]
+    UnknownBidder(String),
     #[error("segments[{index}] has end_ms {end_ms}, which is before its start_ms {start_ms}")]
     ReversedSegment { index: usize, start_ms: Timestamp, end_ms: Timestamp },
     #[error("there are {0} segments; the limit is {MAX_SEGMENT_COUNT}")]
@@ -100,8 +107,12 @@ pub enum FileError {
 }
 
 pub fn clear_auction(file: &AuctionFile) -> Result<AuctionOutput, FileError> {
-    let AuctionFile { terms, events } = file;
+    let AuctionFile { terms, events, check_order, limits } = file;
     terms.validate()?;
+    let bidders = BTreeSet::from_iter(events.iter().map(|event| &event.bidder));
+    if let Some(bidder) = limits.keys().find(|bidder| !bidders.contains(bidder)) {
+        return Err(FileError::UnknownBidder(bidder.clone()));
+    }
     let mut transaction_ids = BTreeSet::new();
     let headers = events.iter().map(|event| EventHeader {
         bidder: &event.bidder,
@@ -128,9 +139,14 @@ pub fn clear_auction(file: &AuctionFile) -> Result<AuctionOutput, FileError> {
                 Some(BidContent { amount_cents, rate_ppm: event.rate_ppm })
             }
         };
-        bids.push(FinalBid { bidder_index, content });
+        let AuctionEvent { bid_id, version, .. } = *event;
+        bids.push(FinalBid { bidder_index, bid_id, version, content, ..FinalBid::default() });
     }
-    let statuses = check_bids(terms, &bids, &vec![BidderLimits::default(); bidder_indexes.len()]);
+    let mut bidder_limits = vec![BidderLimits::default(); bidder_indexes.len()];
+    for (&bidder, &index) in &bidder_indexes {
+        bidder_limits[index as usize] = limits.get(bidder).copied().unwrap_or_default();
+    }
+    let statuses = check_bids(terms, *check_order, &bids, &bidder_limits);
     let allocation = allocate_offering(terms, &bids, &statuses, bidder_indexes.len());
 
     let mut awards = Vec::new();

@@ -14,7 +14,7 @@ mod proration;
 
 pub use accrual::Accrual;
 pub use audit::{AuctionAudit, AuditError, AuditedEvent, RecordedEvent, audit_auction};
-pub use checks::FinalBid;
+pub use checks::{CheckOrder, FinalBid, KeyCheck};
 pub use clearing::{Clearing, clear_bids};
 pub use files::*;
 pub use opening::{OpenedStep, decrypt_contents, iter_opened_steps, open_contents};

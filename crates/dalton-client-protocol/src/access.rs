@@ -40,6 +40,7 @@ pub enum Requirement {
     AnyKey,
     AnyAccount,
     Account(PublicKey),
+    EitherAccount([PublicKey; 2]),
     /// The auctioneer, or else `bidder`.
     Book {
         auction_id: AuctionId,
@@ -127,7 +128,12 @@ impl Query {
                 StateQuery::Loan(_) => Requirement::AnyAccount,
                 StateQuery::Loans { account, .. }
                 | StateQuery::AccountProfile(account)
+                | StateQuery::AccountLimits(account)
+                | StateQuery::CreditLines { auctioneer: account, .. }
                 | StateQuery::BookedBalance(account) => Requirement::Account(account),
+                StateQuery::CreditLine { auctioneer, bidder, .. } => {
+                    Requirement::EitherAccount([auctioneer, bidder])
+                }
                 StateQuery::OpenBids { auction_id, bidder }
                 | StateQuery::StoredBids { auction_id, bidder } => {
                     Requirement::Book { auction_id, bidder: Some(bidder) }
@@ -168,6 +174,9 @@ impl View {
                 sees_everything || matches!(self.clearance, Clearance::Account(_))
             }
             Requirement::Account(account) => sees_everything || self.is_among([Some(account)]),
+            Requirement::EitherAccount(accounts) => {
+                sees_everything || self.is_among(accounts.map(Some))
+            }
             Requirement::Book { auction_id, bidder } => {
                 sees_everything || self.is_among([bidder]) || self.owns_book(Some(auction_id))
             }

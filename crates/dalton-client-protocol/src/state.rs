@@ -2,12 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AccountProfile, AuctionId, BookedBalance, CutoffHold, Loan, LoanId, MoneySupply, OpenBid,
-    PublicKey, SealedAuction, StoredBid, Timestamp, UpgradeState,
+    AccountLimits, AccountProfile, AuctionId, BookedBalance, CreditCursor, CreditUsage, CutoffHold,
+    Loan, LoanId, MoneySupply, OpenBid, PublicKey, SealedAuction, StoredBid, Timestamp,
+    UpgradeState,
 };
 use serde::Serialize;
 
-/// The most auctions or loans in one answer. A shorter list is the last page.
+/// The most auctions, loans or credit lines in one answer. A shorter list is the last page.
 pub const PAGE_LENGTH: usize = 64;
 
 /// A position in the list of auctions, which is in descending order of cutoff and then of id.
@@ -58,6 +59,19 @@ pub enum StateQuery {
         auction_id: AuctionId,
         bidder: PublicKey,
     },
+    /// From release 0.7.0, like the next two.
+    AccountLimits(PublicKey),
+    /// The entries of all of the auctioneer's bidder lists that follow `after`.
+    CreditLines {
+        auctioneer: PublicKey,
+        after: Option<CreditCursor>,
+    },
+    /// One entry, which the bidder may read too.
+    CreditLine {
+        auctioneer: PublicKey,
+        bidder_list: u32,
+        bidder: PublicKey,
+    },
 }
 
 /// A query for one id is answered by a list of at most one element.
@@ -74,4 +88,6 @@ pub enum StateAnswer {
     BookedBalance(Option<BookedBalance>),
     HeldCutoffs(Vec<CutoffHold>),
     StoredBids(Vec<StoredBid>),
+    AccountLimits(Vec<AccountLimits>),
+    CreditLines(Vec<CreditUsage>),
 }

@@ -51,6 +51,16 @@ fn create_key_operations() -> Vec<Transaction> {
     let operations = [
         add_key(0, None),
         add_key(1, Some(scopes)),
+        Operation::SetLimits {
+            keys: vec![KeyLimitsChange {
+                public_key: get_added_key(1),
+                limits: Some(KeyLimits::default()),
+            }],
+            exposures: vec![ExposureLimitChange {
+                auctioneer: get_account(0),
+                limit_cents: Some(100),
+            }],
+        },
         Operation::RotateKey { old_key: get_added_key(1), new_key: get_added_key(2) },
         Operation::RemoveKey { public_key: get_added_key(2) },
         Operation::SetThreshold { threshold: 2 },

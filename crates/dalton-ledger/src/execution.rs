@@ -420,6 +420,7 @@ impl BlockState<'_> {
             | Operation::RemoveKey { .. }
             | Operation::RotateKey { .. }
             | Operation::SetThreshold { .. }
+            | Operation::SetLimits { .. }
             | Operation::FreezeAccount { .. }
             | Operation::UnfreezeAccount { .. }
             | Operation::SetRoles { .. }

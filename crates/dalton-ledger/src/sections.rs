@@ -14,7 +14,7 @@ use crate::collections::PersistentMap;
 use crate::departure::Departure;
 use crate::market::{
     BidSigners, Collection, DeferredBooks, DeferredKeys, Extension, Grace, Halt, KeySource, Market,
-    ReceiptAmounts, References, Timeline,
+    MemberLimits, ReceiptAmounts, References, Timeline,
 };
 use crate::money::{Money, Payments};
 use crate::penalties::{AccusationHistory, DriftStarts};
@@ -188,15 +188,18 @@ impl Version6Sections {
 
 /// The state that only rules version 6 has. The other encodings skip it.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Version7Sections {}
+pub(crate) struct Version7Sections {
+    member_limits: MemberLimits,
+}
 
 impl Version7Sections {
-    pub fn from_head(_head: &Head) -> Self {
-        Self {}
+    pub fn from_head(head: &Head) -> Self {
+        Self { member_limits: head.market.member_limits.clone() }
     }
 
     pub fn move_into_head(self, head: &mut Head) {
         head.rules_version = RulesVersion::V6;
+        head.market.member_limits = self.member_limits;
     }
 }
 

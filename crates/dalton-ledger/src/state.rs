@@ -162,6 +162,7 @@ impl State {
         head.restore_from_accounts(&accounts);
         head.market.restore_version_1_loans();
         head.market.restore_zero_times();
+        head.market.loans.restore_outstanding_amounts();
         let bids = Bids::from_image(bids).ok_or_else(|| create_error("a bid is repeated"))?;
         let positions = Positions::from_image(positions)
             .ok_or_else(|| create_error("a transaction id is repeated"))?;

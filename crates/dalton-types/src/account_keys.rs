@@ -109,6 +109,11 @@ pub enum AuthorityError {
     /// Replaces any other cause, because the execution may have ended its approvers' authority.
     #[error("the proposal has been executed; the account's statement has its result")]
     ProposalAlreadyExecuted,
+    #[error(
+        "the auction's reserve rate, term or amount is outside the key's limits; the account's \
+         owners can change them with `account set-limits`"
+    )]
+    KeyLimitExceeded,
 }
 
 impl AccountProfile {

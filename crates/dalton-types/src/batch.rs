@@ -238,7 +238,9 @@ impl Operation {
             )
         };
         match self {
-            Self::ReplaceLadders { .. } | Self::LadderExcerpt { .. } => RulesVersion::V6,
+            Self::ReplaceLadders { .. } | Self::LadderExcerpt { .. } | Self::SetLimits { .. } => {
+                RulesVersion::V6
+            }
             Self::ConfirmArchiveIndexes { .. }
             | Self::AddKey { .. }
             | Self::RemoveKey { .. }

@@ -229,6 +229,12 @@ pub enum Operation {
     LadderExcerpt {
         leaves: Vec<crate::LadderLeaf>,
     },
+    /// Changes the limits of the listed keys of the sender, and its exposure limits for the listed
+    /// auctioneers. Only its owners may send this.
+    SetLimits {
+        keys: Vec<crate::KeyLimitsChange>,
+        exposures: Vec<crate::ExposureLimitChange>,
+    },
 }
 
 impl Operation {
@@ -391,6 +397,11 @@ impl Operation {
             Self::AddKey { key } => {
                 let count = key.scopes.as_ref().map_or(0, |scopes| scopes.counterparties.len());
                 check_length("counterparties", "entries", count, MAX_COUNTERPARTIES_PER_KEY)
+            }
+            Self::SetLimits { keys, exposures } => {
+                let max_count = crate::MAX_EXPOSURE_LIMITS_PER_ACCOUNT;
+                check_length("keys", "entries", keys.len(), crate::MAX_KEYS_PER_ACCOUNT)?;
+                check_length("exposures", "entries", exposures.len(), max_count)
             }
             Self::SetAccountName { name, .. } => {
                 check_length("name", "bytes", name.len(), MAX_ACCOUNT_NAME_BYTES)

@@ -144,6 +144,24 @@ pub enum EventStatus {
     Rejected,
     /// A [`BidRevocation`] has removed the bid.
     Revoked,
+    /// The auction's term exceeds the limit of the key that signed the bid.
+    KeyTermLimitExceeded,
+    /// That key may not lend or borrow at the bid's rate, or may not bid without one.
+    KeyRateLimitExceeded,
+    /// With that key's earlier valid bids, the bid exceeds the key's total per auction.
+    KeyTotalLimitExceeded,
+    /// With the bidder's earlier valid bids, the bid exceeds its own limit for the auctioneer.
+    ExposureLimitExceeded,
+}
+
+impl EventStatus {
+    /// Returns whether the limits of the bid's key caused it. Only the key's account can read those.
+    pub fn is_key_limit(self) -> bool {
+        matches!(
+            self,
+            Self::KeyTermLimitExceeded | Self::KeyRateLimitExceeded | Self::KeyTotalLimitExceeded
+        )
+    }
 }
 
 #[derive(
@@ -222,6 +240,9 @@ pub struct SealedAuction {
     /// Whether a block of rules version 2 created the auction. It keeps its rules for life.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rules_version_2: bool,
+    /// Likewise. If so, a bidder's best rates are checked first, and members' own limits apply.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_rules_version_6: bool,
     pub phase: AuctionPhase,
     pub extension_count: u32,
     /// The newest block with a [`crate::LedgerEvent::AuctionActivity`] for this auction.
@@ -230,8 +251,8 @@ pub struct SealedAuction {
 
 crate::implement_borsh! {
     SealedAuction {
-        summary, terms, sealing_key, opening_key | has_rules_version_2, phase, extension_count,
-        last_activity_height,
+        summary, terms, sealing_key, opening_key | has_rules_version_2 | has_rules_version_6, phase,
+        extension_count, last_activity_height,
     }
 }
 
@@ -258,18 +279,7 @@ impl SealedAuction {
 }
 
 /// The most that one bidder's valid bids may total. `None` is no limit.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct BidderLimits {
@@ -277,6 +287,14 @@ pub struct BidderLimits {
     pub funds_cents: Option<u64>,
     /// The unused credit at the cutoff, less the awards since then. Set if there is a bidder list.
     pub credit_cents: Option<u64>,
+    /// The same for the bidder's own limit for the auctioneer. A settlement states it only if the
+    /// opened bids exceed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exposure_cents: Option<u64>,
+}
+
+crate::implement_borsh! {
+    BidderLimits { funds_cents, credit_cents | exposure_cents }
 }
 
 impl BidderLimits {

@@ -8,9 +8,11 @@ from ..formats.accounts import (
     Control,
     Freeze,
     KeyAddition,
+    KeyLimits,
     KeyOperation,
     KeyRemoval,
     KeyRotation,
+    LimitChange,
     Naming,
     Recovery,
     RoleChange,
@@ -19,7 +21,8 @@ from ..formats.accounts import (
     Threshold,
     Unfreeze,
 )
-from ..formats.transactions import Bid, Repayment, Result, Transaction, Transfer
+from ..formats.transactions import Bid, Creation, Repayment, Result, Transaction, Transfer
+from .clearing import permits_auction
 
 DAY_MS = 86_400_000
 
@@ -30,6 +33,8 @@ class Key:
     scopes: Scopes | None = None
     # By day.
     transferred_cents: Counter[int] = field(default_factory=Counter)
+    # None unless the owners have set them.
+    limits: KeyLimits | None = None
 
 
 @dataclass
@@ -42,6 +47,17 @@ class Profile:
     is_frozen: bool = False
     # If added again, these approve no proposal of the workload, whose lifetimes are short.
     removed_keys: set[bytes] = field(default_factory=set)
+    # By auctioneer.
+    exposure_limits: dict[bytes, int | None] = field(default_factory=dict)
+    # Of the keys that a recovery has replaced, whose bids it may have spared.
+    replaced_limits: dict[bytes, KeyLimits | None] = field(default_factory=dict)
+
+    def get_limits(self, signers: frozenset[bytes]) -> KeyLimits | None:
+        if len(signers) != 1:
+            return None
+        if not (key := self.keys.get(min(signers))):
+            return self.replaced_limits.get(min(signers)) or KeyLimits()
+        return key.limits or (KeyLimits() if key.scopes else None)
 
     def list_owners(self) -> set[bytes]:
         return {public_key for public_key, key in self.keys.items() if not key.scopes}
@@ -52,6 +68,13 @@ class Profile:
         if self.is_frozen and not isinstance(operation, Repayment):
             return False
         if transaction.proposal and signers & self.removed_keys:
+            return False
+        limits = self.get_limits(signers)
+        if (
+            isinstance(operation, Creation)
+            and limits
+            and not permits_auction(operation.terms, limits)
+        ):
             return False
         if signers <= self.list_owners():
             return len(signers) >= self.threshold
@@ -92,6 +115,13 @@ class Profile:
                 return Result.UNKNOWN_KEY
             case KeyAddition(key, _) | KeyRotation(_, key) if key in self.keys:
                 return Result.KEY_EXISTS
+            case LimitChange(keys) if any(key not in self.keys for key, _ in keys):
+                return Result.UNKNOWN_KEY
+            case LimitChange(keys, exposures):
+                for key, limits in keys:
+                    self.keys[key].limits = limits
+                self.exposure_limits.update(exposures)
+                self.replaced_limits.clear()
             case KeyAddition(key, scopes):
                 self.keys[key] = Key(scopes)
             case KeyRotation(old_key, new_key):
@@ -141,6 +171,7 @@ class AccountModel:
         for account in accounts:
             profile = self.get_profile(account)
             profile.removed_keys.update(profile.keys)
+            profile.replaced_limits.update((item, key.limits) for item, key in profile.keys.items())
             profile.keys, profile.threshold = {self.recoveries.pop(account)[1]: Key()}, 1
             self.record_profile(account, time_ms)
         return accounts

@@ -6,10 +6,11 @@ block of a settlement or an opening timeout from the events, and predicts everyt
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass, field, replace
 from itertools import groupby, zip_longest
 
+from ..formats.accounts import KeyLimits
 from ..formats.auctions import (
     AuctionResult,
     AuctionSummary,
@@ -39,7 +40,8 @@ from ..formats.genesis import Genesis
 from ..formats.responses import Block
 from ..formats.signatures import hash_sha256
 from ..formats.transactions import Bid, Postponement, Result, Transaction
-from .clearing import clear_auction, get_max_award_cents, get_status
+from .account_model import Key, Profile
+from .clearing import clear_auction, find_key_status, get_max_award_cents, get_status, rank_rate
 from .collection_model import CollectionModel
 from .grace_model import MAX_GRACE_MS, End, Offer
 from .loan_model import CreditKey, Debt, LoanModel
@@ -156,6 +158,10 @@ class Auction:
     closing_ms: int = 0
     # The funds and credit of each bidder that is not yet settled, or None without a limit.
     limits: dict[bytes, tuple[int | None, int | None]] = field(default_factory=dict)
+    # The rest of each bidder's own limit for the auctioneer. It is negative above the limit.
+    unused_exposures: dict[bytes, int] = field(default_factory=dict)
+    # At the cutoff, by the bidder and the signers of a bid.
+    key_limits: dict[tuple[bytes, frozenset[bytes]], KeyLimits] = field(default_factory=dict)
     # The bidders with funds or credit below one lot at the cutoff.
     unopened_bidders: set[bytes] = field(default_factory=set)
     # The most that the auction needs held of each lending bidder.
@@ -215,6 +221,13 @@ class Auction:
             funds, credit = (None if item is None else item + cents for item in self.limits[bidder])
             self.limits[bidder] = funds, credit
 
+    def add_to_exposure(self, auctioneer: bytes, bidder: bytes, cents: int) -> None:
+        if auctioneer == self.auctioneer and bidder in self.unused_exposures:
+            self.unused_exposures[bidder] += cents
+
+    def has_own_limits(self, bidder: bytes) -> bool:
+        return bidder in self.unused_exposures or any(key[0] == bidder for key in self.key_limits)
+
     def select_rule(self, is_extended: bool) -> OutageRule:
         """No auction of the workload reaches 64 extensions."""
         is_void = self.book.close_status is None and self.terms.outage_rule == OutageRule.VOID
@@ -252,8 +265,14 @@ class Auction:
 class AuctionModel:
     """Only an auctioneer that lends may use a bidder list, as in the workload."""
 
-    def __init__(self, balances: dict[bytes, int], plaintexts: dict[bytes, BidContent]) -> None:
+    def __init__(
+        self,
+        balances: dict[bytes, int],
+        plaintexts: dict[bytes, BidContent],
+        get_profile: Callable[[bytes], Profile] = lambda account: Profile({account: Key()}),
+    ) -> None:
         self.balances = balances
+        self.get_profile = get_profile
         self.plaintexts = plaintexts
         self.held: Counter[bytes] = Counter()
         self.loans = LoanModel(balances)
@@ -269,7 +288,7 @@ class AuctionModel:
         self.timed_out_ids: list[bytes] = []
         # By auction and validator, the first block that can have dropped a bid in its batch.
         self.first_drop_heights: dict[bytes, dict[int, int]] = defaultdict(dict)
-        self.lifecycle, self.awards = Verdict(), Verdict()
+        self.lifecycle, self.awards, self.member_limits = Verdict(), Verdict(), Verdict()
         self.lifecycle_counts: Counter[str] = Counter()
         self.status_counts: Counter[str] = Counter()
 
@@ -341,6 +360,9 @@ class AuctionModel:
             auction.provisional_arrears[borrower] = self.is_in_arrears(borrower, auction)
             if auction.get_credit_key(borrower) == debt.credit_key:
                 auction.add_to_limits(borrower, principal_cents)
+        auctioneer, _, bidder = debt.credit_key
+        for auction in self.list_correctable_auctions(bidder, time_ms):
+            auction.add_to_exposure(auctioneer, bidder, principal_cents)
 
     def get_limits(self, auction: Auction, bidder: bytes) -> tuple[int | None, int | None]:
         funds_cents, credit_cents = auction.limits[bidder]
@@ -364,12 +386,34 @@ class AuctionModel:
             if loan_id.auction_id == auction.terms.refinances and debt.loan.lender == lender
         ]
 
-    def get_clearing_limits(self, auction: Auction, bidder: bytes) -> tuple[int | None, int | None]:
+    def get_clearing_limits(
+        self, auction: Auction, bidder: bytes
+    ) -> tuple[int | None, int | None, int | None]:
+        """Return the bidder's funds, credit and unused exposure."""
         funds_cents, credit_cents = self.get_limits(auction, bidder)
+        replaceable_cents = 0
         if funds_cents is not None and not auction.provisional_arrears.get(bidder):
             debts = self.list_refinanced_debts(auction, bidder)
-            funds_cents += sum(debt.get_replaceable_cents() for debt in debts)
-        return funds_cents, credit_cents
+            replaceable_cents = sum(debt.get_replaceable_cents() for debt in debts)
+            funds_cents += replaceable_cents
+        if (unused_cents := auction.unused_exposures.get(bidder)) is not None:
+            unused_cents = max(0, unused_cents + replaceable_cents)
+        return funds_cents, credit_cents, unused_cents
+
+    def fix_own_limits(self, auction: Auction, bidder: bytes) -> float:
+        """Return the bidder's exposure limit for the auctioneer."""
+        profile = self.get_profile(bidder)
+        for key, signers in auction.book.signers.items():
+            if key[0] == bidder and (limits := profile.get_limits(signers)):
+                auction.key_limits[bidder, signers] = limits
+        if (limit_cents := profile.exposure_limits.get(auction.auctioneer)) is None:
+            return math.inf
+        auction.unused_exposures[bidder] = limit_cents - sum(
+            cents
+            for (auctioneer, _, debtor), cents in self.loans.outstanding.items()
+            if (auctioneer, debtor) == (auction.auctioneer, bidder)
+        )
+        return limit_cents
 
     def replace_loans(self, auction: Auction, lender: bytes, cash_cents: int) -> int:
         """Return what is left of an award of `cash_cents`."""
@@ -685,6 +729,7 @@ class AuctionModel:
             bidder for (bidder, _), bid in auction.book.bids.items() if bid.payload is not None
         }
         for bidder in (item for item in self.balances if item in final):
+            limit_cents = self.fix_own_limits(auction, bidder)
             is_pending = self.record_if_pending(
                 auction, bidder, auction.terms.is_auctioneer_lending
             )
@@ -699,7 +744,7 @@ class AuctionModel:
                 )
                 total_cents = self.balances[bidder] + self.held[bidder]
                 funds_cents = max(0, total_cents - reserved_cents)
-                max_cents = get_max_award_cents(auction.terms)
+                max_cents = int(min(get_max_award_cents(auction.terms), limit_cents))
                 auction.exposures[bidder] = (
                     min(max_cents, funds_cents) if reserved_cents and not is_pending else max_cents
                 )
@@ -811,13 +856,25 @@ class AuctionModel:
         """Return the result and the settlements that the recorder's own plaintexts give."""
         outcomes: dict[int, tuple[bytes, BidOutcome]] = {}
         valid: dict[int, tuple[bytes, BidContent]] = {}
-        for position, ((bidder, _), bid) in enumerate(auction.book.bids.items()):
+        key_totals: Counter[tuple[bytes, frozenset[bytes]]] = Counter()
+
+        def rank_bid(item: tuple[int, tuple[object, Bid]]) -> tuple[float, int, int]:
+            _, (_, bid) = item
+            content = self.plaintexts.get(bid.payload or b"")
+            rank = rank_rate(auction.terms, content.rate_ppm if content else None)
+            return rank, bid.bid_id, bid.version
+
+        for position, (key, bid) in sorted(enumerate(auction.book.bids.items()), key=rank_bid):
             if bid.payload is not None:
-                content = self.plaintexts.get(bid.payload)
+                bidder, content = key[0], self.plaintexts.get(bid.payload)
+                signer, key_status = (bidder, auction.book.signers[key]), None
+                if content and (key_limits := auction.key_limits.get(signer)):
+                    key_status = find_key_status(
+                        auction.terms, content, key_limits, key_totals[signer]
+                    )
                 earlier = [item for owner, item in valid.values() if owner == bidder]
-                status = get_status(
-                    auction.terms, content, earlier, *self.get_clearing_limits(auction, bidder)
-                )
+                limits = self.get_clearing_limits(auction, bidder)
+                status = get_status(auction.terms, content, earlier, key_status, *limits)
                 if bidder in auction.unopened_bidders:
                     is_lending = auction.terms.is_auctioneer_lending
                     content = None
@@ -833,18 +890,21 @@ class AuctionModel:
                 )
                 if content and status == BidStatus.VALID:
                     valid[position] = bidder, content
+                    key_totals[signer] += content.amount_cents
         stop_out_ppm, proration, awards = clear_auction(auction.terms, valid)
         settlements, loan_count = [], 0
         for bidder in auction.limits:
-            funds_cents, credit_cents = self.get_clearing_limits(auction, bidder)
+            funds_cents, credit_cents, unused_cents = self.get_clearing_limits(auction, bidder)
             bids = tuple(
                 replace(outcome, award=awards.get(position))
-                for position, (owner, outcome) in outcomes.items()
+                for position, (owner, outcome) in sorted(outcomes.items())
                 if owner == bidder
             )
             bid_cents = sum(bid.content.amount_cents for bid in bids if bid.content)
             max_cents = max(bid_cents, auction.terms.lot_cents)
-            limits = funds_cents and min(funds_cents, max_cents), credit_cents
+            if unused_cents is not None and unused_cents >= bid_cents:
+                unused_cents = None
+            limits = funds_cents and min(funds_cents, max_cents), credit_cents, unused_cents
             settlements.append(Settlement(auction.id, bidder, *limits, bids, loan_count))
             loan_count += sum(bid.award is not None for bid in bids)
         result = AuctionResult(
@@ -890,6 +950,7 @@ class AuctionModel:
         else:
             self.held[bidder] -= total_cents
         for later in self.queue:
+            later.add_to_exposure(auction.auctioneer, bidder, -total_cents)
             if later.terms.is_auctioneer_lending == terms.is_auctioneer_lending:
                 later.add_to_limits(bidder, -total_cents)
 
@@ -927,9 +988,10 @@ class AuctionModel:
                 f"{name} has {actual.result}, expected {auction.result}",
             )
             for found, settlement in zip_longest(settlements, expected):
-                self.awards.add_case(
-                    found == settlement, f"{name} has {found}, expected {settlement}"
-                )
+                message = f"{name} has {found}, expected {settlement}"
+                self.awards.add_case(found == settlement, message)
+                if settlement and auction.has_own_limits(settlement.bidder):
+                    self.member_limits.add_case(found == settlement, message)
             for settlement in expected:
                 self.pay_awards(auction, settlement, header.time_ms)
         self.finish_auction(auction)

@@ -50,6 +50,14 @@ def check_auction_awards(evidence: Evidence) -> Verdict:
     return add_counts(model.awards, model.status_counts)
 
 
+def check_member_limits(evidence: Evidence) -> Verdict:
+    """A bid is valid only within the limits that its key and its account had at the cutoff."""
+    model = replay_chain(evidence).sealed
+    counts = model.status_counts.items()
+    own = Counter({name: count for name, count in counts if name.startswith(("key", "exposure"))})
+    return add_counts(model.member_limits, own)
+
+
 def check_auctions_end(evidence: Evidence) -> Verdict:
     """Every auction ends settled or voided."""
     verdict = Verdict()

@@ -5,17 +5,47 @@ from collections import Counter
 from dataclasses import replace
 from fractions import Fraction
 
+from ..formats.accounts import KeyLimits
 from ..formats.auctions import Award, BidContent, BidStatus, Proration, Terms
 
 DAY_MS = 86_400_000
+
+
+def find_key_status(
+    terms: Terms, content: BidContent, limits: KeyLimits, used_cents: int
+) -> BidStatus | None:
+    """`used_cents` is the total of the key's earlier valid bids."""
+    if terms.maturity_ms - terms.cutoff_ms > limits.max_term_ms:
+        return BidStatus.KEY_TERM_LIMIT_EXCEEDED
+    if content.rate_ppm is None:
+        is_permitted = limits.accepts_any_rate
+    elif terms.is_auctioneer_lending:
+        is_permitted = content.rate_ppm <= limits.max_borrowing_rate_ppm
+    else:
+        is_permitted = content.rate_ppm >= limits.min_lending_rate_ppm
+    if not is_permitted:
+        return BidStatus.KEY_RATE_LIMIT_EXCEEDED
+    max_cents = limits.max_total_cents
+    if max_cents is not None and used_cents + content.amount_cents > max_cents:
+        return BidStatus.KEY_TOTAL_LIMIT_EXCEEDED
+    return None
+
+
+def permits_auction(terms: Terms, limits: KeyLimits) -> bool:
+    """An auction is bounded like one bid on the other side, for all that it can award."""
+    opposite = replace(terms, is_auctioneer_lending=not terms.is_auctioneer_lending)
+    content = BidContent(get_max_award_cents(terms), terms.reserve_rate_ppm)
+    return find_key_status(opposite, content, limits, 0) is None
 
 
 def get_status(
     terms: Terms,
     content: BidContent | None,
     earlier_valid: list[BidContent],
+    key_status: BidStatus | None,
     funds_cents: int | None,
     credit_cents: int | None,
+    exposure_cents: int | None,
 ) -> BidStatus:
     if content is None:
         return BidStatus.MALFORMED_PAYLOAD
@@ -37,6 +67,8 @@ def get_status(
     used_cents = sum(item.amount_cents for item in earlier_valid if item.rate_ppm is None)
     if rate_ppm is None and used_cents + amount_cents > (terms.noncompetitive_limit_cents or 0):
         return BidStatus.NONCOMPETITIVE_LIMIT_EXCEEDED
+    if key_status is not None:
+        return key_status
     if len(earlier_valid) >= terms.max_bids_per_bidder:
         return BidStatus.BID_COUNT_EXCEEDED
     total_cents = amount_cents + sum(item.amount_cents for item in earlier_valid)
@@ -44,6 +76,8 @@ def get_status(
         return BidStatus.INSUFFICIENT_FUNDS
     if credit_cents is not None and total_cents > credit_cents:
         return BidStatus.CREDIT_LIMIT_EXCEEDED
+    if exposure_cents is not None and total_cents > exposure_cents:
+        return BidStatus.EXPOSURE_LIMIT_EXCEEDED
     return BidStatus.VALID
 
 

@@ -69,7 +69,7 @@ class LedgerModel:
         self.supply_by_height: dict[int, tuple[int, int]] = {}
         self.accounts = AccountModel(evidence.genesis.recovery_delay_ms)
         self.unauthorized_ids: set[bytes] = set()
-        self.sealed = AuctionModel(self.balances, evidence.plaintexts)
+        self.sealed = AuctionModel(self.balances, evidence.plaintexts, self.accounts.get_profile)
         self.first_seen_ms = {
             item.certified.header: item.received_ms for item in evidence.first_sightings
         }

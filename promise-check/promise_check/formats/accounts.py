@@ -1,7 +1,7 @@
 """The operations on keys, roles, freezes and the money supply."""
 
 import struct
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 from enum import IntFlag
 
 from .borsh import FormatError, Reader, encode_bytes, encode_integer, encode_list, encode_option
@@ -53,6 +53,25 @@ class Threshold:
 
 
 @dataclass(frozen=True)
+class KeyLimits:
+    """The defaults are those of a scoped key."""
+
+    max_total_cents: int | None = None
+    min_lending_rate_ppm: int = -50_000
+    max_borrowing_rate_ppm: int = 1_000_000
+    max_term_ms: int = 366 * 86_400_000
+    accepts_any_rate: bool = False
+
+
+@dataclass(frozen=True)
+class LimitChange:
+    """Each entry has a key or an auctioneer, and its limits or None."""
+
+    keys: tuple[tuple[bytes, KeyLimits | None], ...] = ()
+    exposures: tuple[tuple[bytes, int | None], ...] = ()
+
+
+@dataclass(frozen=True)
 class Freeze:
     account: bytes
 
@@ -94,7 +113,7 @@ class Redemption:
     reference: bytes
 
 
-KeyOperation = KeyAddition | KeyRemoval | KeyRotation | Threshold
+KeyOperation = KeyAddition | KeyRemoval | KeyRotation | Threshold | LimitChange
 Control = Freeze | Unfreeze | RoleChange | Naming | Recovery
 AccountOperation = KeyOperation | Control | Issue | Redemption
 
@@ -112,6 +131,19 @@ def read_scopes(reader: Reader) -> Scopes:
     return Scopes(bid, auction, repay, read, limit_cents, counterparties)
 
 
+def encode_key_limits(limits: KeyLimits | None) -> bytes:
+    if limits is None:
+        return b"\0"
+    total_cents, *bounds = astuple(limits)
+    return b"\1" + encode_option(total_cents, "Q") + struct.pack("<iiQ?", *bounds)
+
+
+def read_key_limits(reader: Reader) -> KeyLimits | None:
+    if not reader.read_bool():
+        return None
+    return KeyLimits(reader.read_option("Q"), *reader.read_fields("iiQ?"))
+
+
 def encode_account_operation(operation: AccountOperation) -> bytes:
     match operation:
         case KeyAddition(public_key, scopes):
@@ -122,6 +154,12 @@ def encode_account_operation(operation: AccountOperation) -> bytes:
             return bytes([22]) + old_key + new_key
         case Threshold(threshold):
             return bytes([23, threshold])
+        case LimitChange(keys, exposures):
+            return (
+                bytes([36])
+                + encode_list([key + encode_key_limits(limits) for key, limits in keys])
+                + encode_list([key + encode_option(cents, "Q") for key, cents in exposures])
+            )
         case Freeze(account):
             return bytes([24]) + account
         case Unfreeze(account, cancels_recovery):
@@ -165,4 +203,9 @@ def read_account_operation(tag: int, reader: Reader) -> AccountOperation:
             return Issue(reader.read_array(32), reader.read_integer(8), reader.read_bytes())
         case 30:
             return Redemption(reader.read_integer(8), reader.read_bytes())
+        case 36:
+            return LimitChange(
+                reader.read_list(lambda item: (item.read_array(32), read_key_limits(item))),
+                reader.read_list(lambda item: (item.read_array(32), item.read_option("Q"))),
+            )
     raise FormatError(f"unknown operation tag {tag}")

@@ -56,6 +56,10 @@ class BidStatus(IntEnum):
     BID_COUNT_EXCEEDED = 13
     INSUFFICIENT_FUNDS = 14
     CREDIT_LIMIT_EXCEEDED = 15
+    KEY_TERM_LIMIT_EXCEEDED = 18
+    KEY_RATE_LIMIT_EXCEEDED = 19
+    KEY_TOTAL_LIMIT_EXCEEDED = 20
+    EXPOSURE_LIMIT_EXCEEDED = 21
 
 
 class LoanStatus(IntEnum):
@@ -154,6 +158,7 @@ class Settlement:
     bidder: bytes
     funds_cents: int | None
     credit_cents: int | None
+    exposure_cents: int | None
     bids: tuple[BidOutcome, ...]
     first_loan_index: int
 
@@ -269,7 +274,7 @@ def read_auction_summary(reader: Reader) -> tuple[bytes, AuctionSummary]:
 def read_sealed_auction(reader: Reader) -> SealedAuction:
     auction_id, summary = read_auction_summary(reader)
     terms, sealing_key = read_terms(reader), reader.read_array(48)
-    opening_key = reader.read_array(96) if reader.read_shared_tag()[0] else None
+    opening_key = reader.read_array(96) if reader.read_shared_tag(3)[0] else None
     phase, result, reason = reader.read_integer(1), None, None
     if phase > Phase.VOIDED:
         raise FormatError(f"unknown auction phase {phase}")
@@ -309,7 +314,8 @@ def read_settlement(reader: Reader) -> Settlement:
         auction_id=reader.read_array(32),
         bidder=reader.read_array(32),
         funds_cents=reader.read_option("Q"),
-        credit_cents=reader.read_option("Q"),
+        credit_cents=reader.read_integer(8) if (tags := reader.read_shared_tag())[0] else None,
+        exposure_cents=reader.read_integer(8) if tags[1] else None,
         bids=reader.read_list(read_bid_outcome),
         first_loan_index=reader.read_integer(4),
     )

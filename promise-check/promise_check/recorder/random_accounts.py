@@ -18,9 +18,11 @@ from ..formats.accounts import (
     Freeze,
     Issue,
     KeyAddition,
+    KeyLimits,
     KeyOperation,
     KeyRemoval,
     KeyRotation,
+    LimitChange,
     Naming,
     Recovery,
     Redemption,
@@ -35,6 +37,7 @@ from ..formats.borsh import encode_integer
 from ..formats.signatures import get_public_key
 from ..formats.transactions import (
     Bid,
+    Creation,
     Operation,
     Registration,
     Result,
@@ -45,12 +48,19 @@ from ..formats.transactions import (
 )
 from ..history import get_time_ms
 from .client import Client
-from .sealed_auctions import LOT_CENTS, SealedAuctionWorkload, choose_terms, create_sealer
+from .sealed_auctions import (
+    LOT_CENTS,
+    RATE_TICK_PPM,
+    SealedAuctionWorkload,
+    choose_terms,
+    create_sealer,
+)
 
 ACCOUNT_COUNT = 3
 KEY_COUNT = 4
 STEP_COUNT = 240
 STEP_INTERVAL_MS = 40
+STEPS_PER_LIMIT_STEP = 10
 NOTICES_MS = (6500, 9000)
 LIFETIME_MS = 2500
 FUNDING_CENTS = 20 * LOT_CENTS
@@ -62,6 +72,7 @@ REPEATED_PROPOSAL_HISTORY_COUNT = 2
 class AccountHistory:
     def __init__(self, seed: int, operator: Client, sealed: SealedAuctionWorkload) -> None:
         self.random, self.operator, self.sealed = Random(seed), operator, sealed
+        self.limit_random = Random(f"limits {seed}")
         keys = [Ed25519PrivateKey.generate() for _ in range(ACCOUNT_COUNT * KEY_COUNT)]
         self.private_keys = {get_public_key(key): key for key in keys}
         pools = (list(self.private_keys)[index::ACCOUNT_COUNT] for index in range(ACCOUNT_COUNT))
@@ -127,7 +138,9 @@ class AccountHistory:
         lot_count, payload = self.random.randrange(1, 4), None
         if bid.payload is not None:
             sealer = create_sealer(self.private_keys[sender], self.operator.chain_id, auction)
-            plaintext = encode_plaintext(BidContent(lot_count * LOT_CENTS, 0))
+            # The negative rate is outside the default limits of a scoped key.
+            rate_ppm = self.limit_random.choice((0, 0, -RATE_TICK_PPM))
+            plaintext = encode_plaintext(BidContent(lot_count * LOT_CENTS, rate_ppm))
             payload = sealer.seal_bid(bid.bid_id, bid.version, plaintext)
             self.operator.connections[0].history.write_record("sealed", 0, 0, plaintext + payload)
         return Bid(auction.id, bid.bid_id, bid.version, payload)
@@ -168,6 +181,21 @@ class AccountHistory:
             for expiry_ms in expiries_ms
         ]
 
+    def sign_limit_step(self) -> bytes:
+        """Return a change of a key's limits, or a creation that those may deny authority."""
+        random = self.limit_random
+        sender = random.choice(self.accounts)
+        profile = self.model.get_profile(sender)
+        key, signers = random.choice(list(profile.keys)), profile.list_owners()
+        limits = KeyLimits(random.randrange(5) * LOT_CENTS, random.choice((0, -RATE_TICK_PPM)))
+        operation: Operation = LimitChange(((key, random.choice((None, limits))),))
+        if random.random() < 0.3:
+            operation, signers = Creation(choose_terms([])), {key}
+        prefix = self.operator.chain_id + sender + os.urandom(16)
+        expiry = encode_integer(int(get_time_ms()) + LIFETIME_MS, 8)
+        keys = [self.private_keys[signer] for signer in signers]
+        return sign_jointly(keys, prefix + expiry + encode_operation(operation), None)
+
     async def create_account(self, account: bytes) -> None:
         for key in self.key_pools[account]:
             frame = account + self.private_keys[key].private_bytes_raw()
@@ -194,6 +222,8 @@ class AccountHistory:
             transactions = self.sign_step(step * STEP_INTERVAL_MS, auctions)
             for transaction in transactions[: 1 + repeats_proposals]:
                 group.create_task(self.operator.submit_transaction(transaction))
+            if step % STEPS_PER_LIMIT_STEP == 0:
+                group.create_task(self.operator.submit_transaction(self.sign_limit_step()))
             await asyncio.sleep(STEP_INTERVAL_MS / 1000)
 
 

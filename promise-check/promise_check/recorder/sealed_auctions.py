@@ -8,6 +8,7 @@ from collections import deque
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from dalton_ledger._native import BidSealer, SigningKey
 
+from ..formats.accounts import KeyLimits, LimitChange
 from ..formats.auctions import (
     BidContent,
     Loan,
@@ -147,6 +148,25 @@ class SealedAuctionWorkload:
         operation = Cancellation(auction.id) if random.random() < 0.35 else postponement
         await client.submit_transaction(client.sign_operation(operation), fanout=2)
 
+    async def send_limits(self, auction: SealedAuction) -> None:
+        """The change races the cutoff, and binds the client's later auctions too."""
+        bidders = [client for client in self.clients if client is not self.auctioneer]
+        lead_ms, client = random.uniform(-300, 600), random.choice(bidders)
+        await asyncio.sleep((auction.terms.cutoff_ms - lead_ms - get_time_ms()) / 1000)
+        limits = KeyLimits(
+            max_total_cents=random.randrange(20, 60) * LOT_CENTS,
+            min_lending_rate_ppm=0,
+            max_borrowing_rate_ppm=4 * RATE_TICK_PPM,
+            max_term_ms=7500,
+            accepts_any_rate=random.random() < 0.5,
+        )
+        exposure_cents = random.choice((None, random.randrange(200 * LOT_CENTS)))
+        change = LimitChange(
+            ((client.public_key, random.choice((None, limits))),),
+            ((self.auctioneer.public_key, exposure_cents),),
+        )
+        await client.submit_transaction(client.sign_operation(change))
+
     async def create_auction(self, terms: Terms) -> SealedAuction | None:
         transaction = self.auctioneer.sign_operation(Creation(terms))
         if await self.auctioneer.submit_transaction(transaction, fanout=2) != Result.APPLIED:
@@ -170,6 +190,7 @@ class SealedAuctionWorkload:
         async with asyncio.TaskGroup() as group:
             for _ in range(random.choice((0, 0, 1, 2))):
                 group.create_task(self.send_control(auction))
+            group.create_task(self.send_limits(auction))
             for _ in range(REPAYMENT_COUNT):
                 group.create_task(self.send_repayment(auction))
             for lead_ms, key in bids:

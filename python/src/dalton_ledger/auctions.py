@@ -25,6 +25,10 @@ BidStatus = Literal[
     "bid_count_exceeded",
     "insufficient_funds",
     "credit_limit_exceeded",
+    "key_term_limit_exceeded",
+    "key_rate_limit_exceeded",
+    "key_total_limit_exceeded",
+    "exposure_limit_exceeded",
     "rejected",
     "revoked",
 ]
@@ -167,6 +171,7 @@ class SealedAuction:
     sealing_key: Bytes48
     opening_key: Bytes96 | None
     has_rules_version_2: bool = field(default=False, kw_only=True)
+    has_rules_version_6: bool = field(default=False, kw_only=True)
     phase: Open | Closed | Opening | Settled | Voided
     extension_count: U32
     last_activity_height: U64
@@ -197,6 +202,7 @@ class BidOutcome:
 class BidderLimits:
     funds_cents: U64 | None
     credit_cents: U64 | None
+    exposure_cents: U64 | None = None
 
 
 @dataclass(frozen=True)

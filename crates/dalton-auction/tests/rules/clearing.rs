@@ -69,7 +69,12 @@ fn generate_auction() -> impl Strategy<Value = AuctionFile> {
         (generate_terms(lot_cents), prop::collection::vec(generate_event(lot_cents), 0..40))
     };
     let parts = select(&[1, 7, 100_000]).prop_flat_map(generate_parts);
-    parts.prop_map(|(terms, events)| AuctionFile { terms, events })
+    parts.prop_map(|(terms, events)| AuctionFile {
+        terms,
+        events,
+        check_order: CheckOrder::Ledger,
+        limits: Default::default(),
+    })
 }
 
 proptest! {
@@ -117,8 +122,9 @@ fn clear_level(
     let create_bid = |&(bidder_index, amount_cents)| FinalBid {
         bidder_index,
         content: Some(BidContent { amount_cents, rate_ppm: Some(0) }),
+        ..FinalBid::default()
     };
-    clear_bids(&terms, &bids.iter().map(create_bid).collect::<Vec<_>>(), limits)
+    clear_bids(&terms, CheckOrder::Ledger, &bids.iter().map(create_bid).collect::<Vec<_>>(), limits)
 }
 
 #[test]
@@ -142,8 +148,8 @@ fn each_proration_rule_applies_within_the_overallotment_limit() {
 fn limits_apply_to_the_running_total_of_valid_bids() {
     use EventStatus::*;
     let limits = [
-        BidderLimits { funds_cents: Some(5), credit_cents: None },
-        BidderLimits { funds_cents: Some(9), credit_cents: Some(2) },
+        BidderLimits { funds_cents: Some(5), ..BidderLimits::default() },
+        BidderLimits { funds_cents: Some(9), credit_cents: Some(2), exposure_cents: None },
     ];
     let bids = [(0, 3), (1, 3), (0, u64::MAX), (0, 3), (0, 2), (1, 2)];
     assert_eq!(

@@ -46,3 +46,30 @@ fn invalid_input_gives_an_error_that_names_the_value() {
     let error = from_str::<LoanFile>(&loan.replace("360", "364")).unwrap_err();
     assert!(error.to_string().contains("must be 360 or 365"));
 }
+
+#[test]
+fn a_file_can_state_limits_and_the_order_in_which_bids_use_them() {
+    use dalton_types::EventStatus::{ExposureLimitExceeded, Valid};
+    let create_event = |(bid_id, rate_ppm)| {
+        serde_json::json!({
+            "transaction_id": format!("{bid_id}"), "kind": "bid", "bidder": "bank", "bid_id": bid_id,
+            "version": 1, "block_time_ms": 1, "amount_cents": 10, "rate_ppm": rate_ppm,
+        })
+    };
+    let mut file = serde_json::json!({
+        "terms": {
+            "offering_cents": 100, "lot_cents": 10, "rate_tick_ppm": 1, "pricing": "uniform",
+            "direction": "lowest_rate_first", "max_bids_per_bidder": 2, "open_ms": 0, "cutoff_ms": 2,
+        },
+        "events": ([(0, 9), (1, 5)].map(create_event)),
+        "limits": {"bank": {"exposure_cents": 10}},
+    });
+    let clear_file = |file: &serde_json::Value| {
+        clear_auction(&serde_json::from_value(file.clone()).unwrap()).map(|it| it.event_statuses)
+    };
+    assert_eq!(clear_file(&file), Ok(vec![Valid, ExposureLimitExceeded]));
+    file["check_order"] = "best_rate".into();
+    assert_eq!(clear_file(&file), Ok(vec![ExposureLimitExceeded, Valid]));
+    file["limits"]["Bank"] = serde_json::json!({});
+    assert_eq!(clear_file(&file), Err(FileError::UnknownBidder("Bank".to_owned())));
+}

@@ -10,7 +10,7 @@ fn to_rational(value: impl Into<BigInt>) -> BigRational {
     BigRational::from_integer(value.into())
 }
 
-fn list_statuses(AuctionFile { terms, events }: &AuctionFile) -> Vec<EventStatus> {
+fn list_statuses(AuctionFile { terms, events, .. }: &AuctionFile) -> Vec<EventStatus> {
     let mut statuses: Vec<EventStatus> = Vec::new();
     for (index, event) in events.iter().enumerate() {
         let earlier_versions: Vec<usize> = (0..index)
@@ -100,7 +100,7 @@ fn prorate_level(rule: Proration, supply: &BigRational, lots: &[BigRational]) ->
 }
 
 pub fn clear_naively(file: &AuctionFile) -> AuctionOutput {
-    let AuctionFile { terms, events } = file;
+    let AuctionFile { terms, events, .. } = file;
     let (event_statuses, zero) = (list_statuses(file), to_rational(0));
     let mut ranking: Vec<usize> =
         (0..events.len()).filter(|&index| event_statuses[index] == Valid).collect();

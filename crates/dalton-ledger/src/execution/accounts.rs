@@ -90,12 +90,15 @@ impl BlockState<'_> {
         let rules_version = self.rules_version;
         let Self { registry, market, money, accounts, .. } = self;
         match body.operation {
-            Operation::AddKey { ref key } => registry.add_key(own, key),
+            Operation::AddKey { ref key } => registry.add_key(own, key, market),
             Operation::RemoveKey { public_key } => registry.remove_key(own, public_key, market),
             Operation::RotateKey { old_key, new_key } => {
                 registry.rotate_key(own, old_key, new_key, market)
             }
             Operation::SetThreshold { threshold } => registry.set_threshold(own, threshold),
+            Operation::SetLimits { ref keys, ref exposures } => {
+                registry.set_limits(own, keys, exposures, market)
+            }
             Operation::FreezeAccount { .. } => registry.freeze_account(controlled?.0, market),
             Operation::UnfreezeAccount { cancels_recovery, .. } => {
                 let (account, roles) = controlled?;

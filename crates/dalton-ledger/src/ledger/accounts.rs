@@ -1,8 +1,8 @@
 //! Queries of accounts' keys and roles, and of the money supply.
 
 use dalton_types::{
-    AccountProfile, AuthorityError, BookedBalance, Height, MoneySupply, PublicKey, Refusal, Roles,
-    RulesVersion, Transaction,
+    AccountLimits, AccountProfile, AuthorityError, BookedBalance, Height, MoneySupply, PublicKey,
+    Refusal, Roles, RulesVersion, Transaction,
 };
 
 use super::Ledger;
@@ -66,6 +66,18 @@ impl Ledger {
         let index =
             self.get_account_at(account, height)?.and(self.state.accounts.find_index(account));
         Ok(index.map(|index| registry.get_profile(Party { key: *account, index })))
+    }
+
+    /// Returns `None` if the account was not registered after the block at `height`.
+    pub fn get_account_limits_at(
+        &self,
+        account: &PublicKey,
+        height: Height,
+    ) -> Result<Option<AccountLimits>, HeightUnavailable> {
+        let market = &self.get_head_at(height)?.market;
+        let find_index = |key: &PublicKey| self.state.accounts.find_index(key);
+        let found = find_index(account).zip(self.get_profile_at(account, height)?);
+        Ok(found.map(|(index, profile)| market.get_account_limits(index, &profile, find_index)))
     }
 
     /// Returns `None` while a settlement or a collection has moved funds of the account that its

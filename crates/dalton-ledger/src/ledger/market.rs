@@ -1,8 +1,10 @@
 //! Queries of sealed auctions and loans, and the interface to the workers that open bids.
 
+use std::ops::Bound;
+
 use dalton_types::{
-    AuctionId, CutoffHold, Height, Loan, LoanId, OpenBid, OpeningKey, PublicKey, SealedAuction,
-    SealingKey, StoredBid,
+    AuctionId, CreditCursor, CreditUsage, CutoffHold, Height, Loan, LoanId, OpenBid, OpeningKey,
+    PublicKey, SealedAuction, SealingKey, StoredBid,
 };
 
 use super::Ledger;
@@ -54,6 +56,32 @@ impl Ledger {
         let (market, index) =
             (&self.get_head_at(height)?.market, self.state.accounts.find_index(bidder));
         Ok(index.and_then(|index| market.list_stored_bids(id, index)).unwrap_or_default())
+    }
+
+    pub fn get_credit_usage_at(
+        &self,
+        auctioneer: &PublicKey,
+        entry: CreditCursor,
+        height: Height,
+    ) -> Result<Option<CreditUsage>, HeightUnavailable> {
+        let market = &self.get_head_at(height)?.market;
+        let find_first = |index| market.iter_credit_usage(index, Bound::Included(entry)).next();
+        let first = self.state.accounts.find_index(auctioneer).and_then(find_first);
+        Ok(first.filter(|usage| CreditCursor::from(usage) == entry))
+    }
+
+    /// Returns the first `limit` entries after `after` in the auctioneer's bidder lists.
+    pub fn list_credit_usage_at(
+        &self,
+        auctioneer: &PublicKey,
+        after: Option<CreditCursor>,
+        limit: usize,
+        height: Height,
+    ) -> Result<Vec<CreditUsage>, HeightUnavailable> {
+        let market = &self.get_head_at(height)?.market;
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let indexes = self.state.accounts.find_index(auctioneer).into_iter();
+        Ok(indexes.flat_map(|index| market.iter_credit_usage(index, start)).take(limit).collect())
     }
 
     /// Returns the loan with its interest as of the block at `height`.

@@ -77,6 +77,7 @@ impl MarketExecution<'_> {
             sealing_key,
             opening_key: None,
             has_rules_version_2: self.rules_version >= RulesVersion::V2,
+            has_rules_version_6: self.rules_version >= RulesVersion::V6,
             phase: AuctionPhase::Open,
             extension_count: 0,
             last_activity_height: self.height,

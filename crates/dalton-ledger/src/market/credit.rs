@@ -1,7 +1,11 @@
 //! Auctioneers' bidder lists: who may bid, and how much principal each may have outstanding.
 
+use std::ops::Bound;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_types::{AuctionTerms, CreditLimit, PublicKey, TransactionResult};
+use dalton_types::{
+    AuctionTerms, CreditCursor, CreditLimit, CreditUsage, PublicKey, TransactionResult,
+};
 
 use super::{Market, MarketExecution, Party};
 use crate::collections::PersistentMap;
@@ -81,6 +85,25 @@ impl CreditLines {
 }
 
 impl Market {
+    /// Yields the entries of the auctioneer's lists from `start` on.
+    pub fn iter_credit_usage(
+        &self,
+        auctioneer_index: u32,
+        start: Bound<CreditCursor>,
+    ) -> impl Iterator<Item = CreditUsage> {
+        let to_key = |number, bidder| (ListId { auctioneer_index, number }, bidder);
+        let start = match start.map(|cursor| to_key(cursor.bidder_list, cursor.bidder)) {
+            Bound::Unbounded => Bound::Included(to_key(0, PublicKey::ZERO)),
+            bound => bound,
+        };
+        let lines = self.credit_lines.lines.range((start, Bound::Unbounded));
+        let own_lines =
+            lines.take_while(move |(key, _)| key.0.auctioneer_index == auctioneer_index);
+        own_lines.map(|(&(list, bidder), &CreditLine { limit_cents, outstanding_cents, .. })| {
+            CreditUsage { bidder_list: list.number, bidder, limit_cents, outstanding_cents }
+        })
+    }
+
     /// Returns whether `terms` name a bidder list with no entry outside of `permitted`.
     pub fn admits_only(
         &self,

@@ -31,6 +31,9 @@ pub(crate) struct Loans {
     count: u32,
     #[borsh(skip)]
     pub(super) zero_times: ZeroTimes,
+    /// The principal by the indexes of the bidder and the auctioneer. No value is 0.
+    #[borsh(skip)]
+    outstanding_cents: PersistentMap<(u32, u32), u128>,
 }
 
 /// What the loans of one auction have in common.
@@ -194,6 +197,34 @@ impl Loans {
         self.count
     }
 
+    /// Must be called on decoded loans.
+    pub fn restore_outstanding_amounts(&mut self) {
+        for book in self.books.clone().values() {
+            for record in book.records.values() {
+                self.add_principal(
+                    record.bidder,
+                    book.terms.auctioneer,
+                    record.principal_cents.into(),
+                );
+            }
+        }
+    }
+
+    pub(super) fn get_outstanding_cents(&self, bidder: u32, auctioneer: u32) -> u128 {
+        self.outstanding_cents.get(&(bidder, auctioneer)).copied().unwrap_or(0)
+    }
+
+    fn add_principal(&mut self, bidder: Party, auctioneer: Party, change_cents: i128) {
+        if change_cents != 0 {
+            let key = (bidder.index, auctioneer.index);
+            let cents = self.outstanding_cents.entry(key).or_default();
+            *cents = cents.strict_add_signed(change_cents);
+            if *cents == 0 {
+                self.outstanding_cents.remove(&key);
+            }
+        }
+    }
+
     pub fn get_loan(&self, id: LoanId, time_ms: Timestamp) -> Option<Loan> {
         self.find_loan(id, Timestamp(0)).map(|loan| self.create_view(loan, time_ms))
     }
@@ -287,6 +318,8 @@ impl Loans {
         }
         self.account_ranges.insert((bidder.index, auction_id), (first, first + count - 1));
         self.count += count;
+        let principal_cents = awards.iter().map(|award| i128::from(award.amount_cents)).sum();
+        self.add_principal(bidder, auctioneer, principal_cents);
     }
 
     /// Returns `None` if the auction has no retained loan.
@@ -310,13 +343,16 @@ impl Loans {
     }
 
     pub(super) fn store_loan(&mut self, loan: &AccruedLoan) {
-        self.books[&loan.id.auction_id].records.insert(loan.id.index, loan.record);
+        let previous = self.books[&loan.id.auction_id].records.insert(loan.id.index, loan.record);
+        let change_cents = i128::from(loan.record.principal_cents)
+            - i128::from(previous.map_or(0, |record| record.principal_cents));
+        self.add_principal(loan.record.bidder, loan.terms.auctioneer, change_cents);
     }
 
     pub(super) fn remove_loan(&mut self, loan: &AccruedLoan) {
         let auction_id = loan.id.auction_id;
         let records = &mut self.books[&auction_id].records;
-        records.remove(&loan.id.index);
+        let principal_cents = records.remove(&loan.id.index).map_or(0, |it| it.principal_cents);
         self.count -= 1;
         let bidder_key = (loan.record.bidder.index, auction_id);
         let (first, last) = self.account_ranges[&bidder_key];
@@ -327,6 +363,7 @@ impl Loans {
             self.account_ranges.remove(&(loan.terms.auctioneer.index, auction_id));
             self.books.remove(&auction_id);
         }
+        self.add_principal(loan.record.bidder, loan.terms.auctioneer, -i128::from(principal_cents));
     }
 }
 
@@ -387,6 +424,17 @@ impl MarketExecution<'_> {
 
     /// The caller has moved the money. `time_ms` is its effective time.
     pub(super) fn record_payment(
+        &mut self,
+        loan: &mut AccruedLoan,
+        payment: Payment,
+        time_ms: Timestamp,
+    ) {
+        self.market.log_repaid_exposure(loan, payment.principal_cents, time_ms);
+        self.apply_payment(loan, payment, time_ms);
+    }
+
+    /// As [`Self::record_payment`], for a payment whose principal a new loan takes over.
+    pub(super) fn apply_payment(
         &mut self,
         loan: &mut AccruedLoan,
         payment: Payment,

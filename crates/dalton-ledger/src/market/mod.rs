@@ -17,6 +17,7 @@ mod closing;
 mod collection;
 mod control;
 mod credit;
+mod cutoff_log;
 mod deferred_books;
 mod extension;
 mod halt;
@@ -25,6 +26,7 @@ mod key_reports;
 mod ladders;
 mod loans;
 mod maturity;
+mod member_limits;
 mod opening;
 mod opening_deadlines;
 mod opening_job;
@@ -69,6 +71,7 @@ pub use self::key_reports::MAX_EXECUTED_PAIRINGS;
 use self::loans::Loans;
 pub use self::loans::{MAX_LOANS, MAX_LOANS_PER_AUCTIONEER};
 pub use self::maturity::{DEFAULTED_LOAN_RETENTION_MS, LOANS_PER_BLOCK, REPAID_LOAN_RETENTION_MS};
+pub(crate) use self::member_limits::MemberLimits;
 pub use self::opening_job::OpeningJob;
 pub(crate) use self::opening_keys::DeferredKeys;
 pub use self::opening_keys::OPENING_KEYS_PER_BLOCK;
@@ -81,6 +84,7 @@ use self::usage::Usage;
 pub use self::usage::{MAX_BIDDER_PART, MAX_SEALED_BIDS, RETAINED_FINISHED_AUCTIONS};
 use crate::balances::Balances;
 use crate::collections::PersistentMap;
+use crate::registry::Registry;
 use crate::shared_limit::HolderCounts;
 use crate::state::Head;
 use crate::work_limits::WorkLimits;
@@ -160,6 +164,9 @@ pub(crate) struct Market {
     /// In [`crate::sections::Version6Sections`].
     #[borsh(skip)]
     pub deferred_keys: DeferredKeys,
+    /// In [`crate::sections::Version7Sections`].
+    #[borsh(skip)]
+    pub member_limits: MemberLimits,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -275,6 +282,7 @@ impl Market {
 /// The market while one block executes.
 pub(crate) struct MarketExecution<'a> {
     context: &'a ChainContext,
+    parent_registry: &'a Registry,
     rules_version: RulesVersion,
     height: Height,
     time_ms: Timestamp,
@@ -300,13 +308,14 @@ pub(crate) struct MarketExecution<'a> {
 impl<'a> MarketExecution<'a> {
     /// Does all that the block's time and height cause.
     pub fn begin_block(
-        parent: &Head,
+        parent: &'a Head,
         context: &'a ChainContext,
         input: &BlockInput<'_>,
         balances: &mut Balances<'_>,
     ) -> Self {
         let mut execution = Self {
             context,
+            parent_registry: &parent.registry,
             rules_version: input.rules_version,
             height: input.height,
             time_ms: input.time_ms,
@@ -349,6 +358,7 @@ impl<'a> MarketExecution<'a> {
             execution.update_pending_index();
         }
         execution.market.remove_expired_offers(input.time_ms);
+        execution.market.remove_obsolete_limits();
         execution
     }
 

@@ -93,9 +93,11 @@ impl MarketExecution<'_> {
             if is_pending { line.limit_cents } else { line.get_unused_cents() }
         });
         let funds = is_lender.then(|| {
+            let own_limit = market.member_limits.find_exposure_limit_cents(account_index, auction);
+            let max_cents = max_credit_cents.min(own_limit.unwrap_or(u64::MAX));
             let request = ClaimRequest {
-                // Only public values decide the hold, so it reveals nothing about the bids.
-                exposure_cents: auction.terms.get_max_awarded_cents().min(max_credit_cents),
+                // No sealed value decides the hold, so it reveals nothing about the bids.
+                exposure_cents: auction.terms.get_max_awarded_cents().min(max_cents),
                 reserved_cents: market.get_reserved_cents(account_index, cutoff_ms.subtract_ms(1)),
                 later_cents: market.deferred.sum_later_funds(account_index, cutoff_ms),
                 is_provisional: is_pending,

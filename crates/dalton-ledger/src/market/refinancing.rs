@@ -113,7 +113,7 @@ impl MarketExecution<'_> {
             // Principal that negative interest cancels stays until a collection, which frees its credit.
             let is_final = cents == previous.record.principal_cents.max(previous.get_due_cents());
             let payment = Payment { principal_cents: cents, paid_cents: cents, is_final };
-            self.record_payment(&mut loan, payment, terms.clearing.cutoff_ms);
+            self.apply_payment(&mut loan, payment, terms.clearing.cutoff_ms);
             self.market.collection.debts.update_active_loan(&previous, &loan);
             self.market.end_paid_period(loan.terms.auctioneer.index);
             if had_period

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use dalton_auction::{FinalBid, OpenedStep, clear_bids, iter_opened_steps};
+use dalton_auction::{FinalBid, KeyCheck, OpenedStep, clear_bids, iter_opened_steps};
 use dalton_types::{
     AuctionPhase, AuctionResult, AuctionTerms, BidAward, BidOutcome, BidderLimits,
-    BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion, Timestamp,
+    BidderSettlement, EventStatus, LedgerEvent, LoanId, RulesVersion, SealedAuction, Timestamp,
 };
 
 use super::closing::{ClosedAuction, Participant, Resolution};
@@ -91,15 +91,14 @@ impl Market {
         BidderLimits {
             funds_cents: participant.funds.map(get_funds),
             credit_cents: list.zip(participant.credit_ceiling_cents).map(get_credit),
+            exposure_cents: None,
         }
     }
+}
 
-    fn clear_auction(
-        &self,
-        closed: &ClosedAuction,
-        terms: &AuctionTerms,
-        limits: Arc<[BidderLimits]>,
-    ) -> Settlement {
+impl MarketExecution<'_> {
+    fn clear_auction(&self, closed: &ClosedAuction, limits: Arc<[BidderLimits]>) -> Settlement {
+        let auction @ SealedAuction { terms, .. } = &*self.market.auctions[&closed.id];
         let participants = &closed.book.participants;
         let mut ledger_order = Vec::with_capacity(closed.contents.get_length() as usize);
         let mut slot_count = 0;
@@ -109,12 +108,17 @@ impl Market {
             slot_count += participant.bidder.count_slots() as u32;
         }
         ledger_order.sort_unstable_by_key(|&(position, step, _)| (position, step.slot));
-        let create_bid = |&(_, step, bidder_index): &(_, OpenedStep, _)| FinalBid {
-            bidder_index,
-            content: step.content,
+        let key_checks =
+            Vec::from_iter(participants.iter().map(|it| self.list_key_checks(auction, it)));
+        let create_bid = |&(position, step, bidder_index): &(u64, OpenedStep, u32)| {
+            let OpenedStep { bid_id, version, content, .. } = step;
+            let checks = &key_checks[bidder_index as usize];
+            let index = checks.binary_search_by_key(&position, |&(position, _)| position);
+            let key_check = index.map_or(KeyCheck::Unlimited, |index| checks[index].1);
+            FinalBid { bidder_index, bid_id, version, content, key_check }
         };
         let bids: Vec<_> = ledger_order.iter().map(create_bid).collect();
-        let clearing = clear_bids(terms, &bids, &limits);
+        let clearing = clear_bids(terms, auction.into(), &bids, &limits);
         let mut outcomes = vec![(EventStatus::Valid, None); slot_count as usize];
         let cleared = clearing.statuses.into_iter().zip(clearing.awards);
         for ((_, step, bidder_index), (status, award)) in ledger_order.into_iter().zip(cleared) {
@@ -132,9 +136,7 @@ impl Market {
             loan_count: 0,
         }
     }
-}
 
-impl MarketExecution<'_> {
     /// Appends the next participants' limits to `limits`, and clears the auction once it has all.
     /// Otherwise it spends `budget`, and stores `limits` in `closed`.
     fn advance_clearing(
@@ -151,7 +153,7 @@ impl MarketExecution<'_> {
         };
         let remaining = &closed.book.participants[limits.get_length() as usize..];
         let get_limits = |participant| match self.has_timeline() {
-            true => self.market.get_corrected_limits(closed.id, participant, list),
+            true => self.market.get_corrected_limits(closed, participant, list),
             false => self.market.get_limits(participant, list),
         };
         let added = remaining.iter().take(max_count).map(get_limits);
@@ -162,7 +164,7 @@ impl MarketExecution<'_> {
             return None;
         }
         let limits = limits.iter().copied().chain(added).collect();
-        Some(self.market.clear_auction(closed, &terms, limits))
+        Some(self.clear_auction(closed, limits))
     }
 
     /// Settles bidders of the opened auction at `queue_index` while `budget` lasts.
@@ -260,9 +262,11 @@ impl MarketExecution<'_> {
         let (bid_count, first_loan_index) = (bids.len(), progress.loan_count);
         let (auction_id, mut limits) = (closed.id, progress.limits[bidder_index]);
         if self.rules_version >= RulesVersion::V4 {
-            // The auctioneer reads this event. Funds beyond the bids and one lot decide nothing.
+            // The auctioneer reads this event. Limits beyond the bids and one lot decide nothing.
             let amounts = bids.iter().filter_map(|bid| Some(bid.content?.amount_cents));
-            let max_cents = amounts.fold(0, u64::saturating_add).max(terms.clearing.lot_cents);
+            let bid_cents: u128 = amounts.map(u128::from).sum();
+            let max_cents = bid_cents.try_into().unwrap_or(u64::MAX).max(terms.clearing.lot_cents);
+            limits.exposure_cents.take_if(|cents| u128::from(*cents) >= bid_cents);
             limits.funds_cents = limits.funds_cents.map(|cents| cents.min(max_cents));
         }
         let settlement =

@@ -81,6 +81,14 @@ impl Registry {
                     authority.transfer = Some((key, total));
                 }
             }
+            if let Operation::CreateAuction { terms } = &body.operation
+                && rules_version >= RulesVersion::V6
+                && let [key] = Vec::from_iter(transaction.iter_signers())[..]
+                && (market.member_limits.find_key_limits(index, &key, scopes.is_none()))
+                    .is_some_and(|limits| !limits.permits_auction(terms))
+            {
+                return Err(AuthorityError::KeyLimitExceeded);
+            }
         } else if !transaction.iter_signers().eq([body.sender]) {
             return Err(AuthorityError::UnknownKey);
         }

@@ -103,6 +103,7 @@ impl RegistryExecution<'_> {
         let due = Vec::from_iter(due.take(RECOVERIES_PER_BLOCK).map(|(&id, &key)| (id, key)));
         for (id @ (_, index), key) in due {
             self.registry.recoveries.remove(&id);
+            market.retain_member_limits(Party { key, index });
             let record = self.edit_record(Party { key, index });
             if let Some(PendingRecovery { public_key, .. }) = record.profile.pending_recovery.take()
             {
@@ -114,6 +115,7 @@ impl RegistryExecution<'_> {
                 for old_key in old_keys {
                     self.void_approvals(Party { key, index }, old_key.public_key);
                 }
+                market.market.member_limits.reset_key(index, public_key, None);
                 market.revoke_frozen_bids(Party { key, index });
             }
         }

@@ -1,6 +1,9 @@
-//! The changes that an account's owners make to its keys.
+//! The changes that an account's owners make to its keys and limits.
 
-use dalton_types::{AccountKey, MAX_KEYS_PER_ACCOUNT, PublicKey, Timestamp, TransactionResult};
+use dalton_types::{
+    AccountKey, ExposureLimitChange, KeyLimitsChange, MAX_KEYS_PER_ACCOUNT, PublicKey, Timestamp,
+    TransactionResult,
+};
 
 use super::{Record, RegistryExecution};
 use crate::market::{MarketExecution, Party};
@@ -22,12 +25,20 @@ impl Record {
 }
 
 impl RegistryExecution<'_> {
-    pub fn add_key(&mut self, account: Party, key: &AccountKey) -> Result<(), TransactionResult> {
+    pub fn add_key(
+        &mut self,
+        account: Party,
+        key: &AccountKey,
+        market: &mut MarketExecution<'_>,
+    ) -> Result<(), TransactionResult> {
         let (time_ms, record) = (self.time_ms, self.edit_record(account));
         if record.profile.keys.len() >= MAX_KEYS_PER_ACCOUNT {
             return Err(TransactionResult::LimitExceeded);
         }
-        record.push_key(key.clone(), time_ms)
+        record.push_key(key.clone(), time_ms)?;
+        market.retain_member_limits(account);
+        market.market.member_limits.reset_key(account.index, key.public_key, None);
+        Ok(())
     }
 
     pub fn remove_key(
@@ -44,11 +55,13 @@ impl RegistryExecution<'_> {
         profile.keys.retain(|key| key.public_key != public_key);
         transferred_cents.remove(&public_key);
         self.void_approvals(account, public_key);
+        market.retain_member_limits(account);
+        market.market.member_limits.reset_key(account.index, public_key, None);
         market.revoke_key_bids(account, public_key);
         Ok(())
     }
 
-    /// The new key inherits what the old one has transferred today.
+    /// The new key inherits the old one's limits, and what it has transferred today.
     pub fn rotate_key(
         &mut self,
         account: Party,
@@ -62,7 +75,22 @@ impl RegistryExecution<'_> {
         if let Some(&total) = record.transferred_cents.get(&old_key) {
             record.transferred_cents.insert(new_key, total);
         }
+        market.retain_member_limits(account);
+        market.market.member_limits.reset_key(account.index, new_key, Some(old_key));
         self.remove_key(account, old_key, market)
+    }
+
+    pub fn set_limits(
+        &mut self,
+        account: Party,
+        keys: &[KeyLimitsChange],
+        exposures: &[ExposureLimitChange],
+        market: &mut MarketExecution<'_>,
+    ) -> Result<(), TransactionResult> {
+        market.retain_member_limits(account);
+        // With a record, the first key's transactions get the check of authority, which applies its limits.
+        let profile = &self.edit_record(account).profile;
+        market.market.member_limits.set_limits(account.index, profile, keys, exposures)
     }
 
     pub fn set_threshold(

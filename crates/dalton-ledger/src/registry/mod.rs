@@ -97,6 +97,12 @@ impl Registry {
         record.map_or_else(|| AccountProfile::new(account.key), |record| record.profile.clone())
     }
 
+    pub fn is_owner_key(&self, account: Party, key: &PublicKey) -> bool {
+        self.find_customized(account.index).map_or(*key == account.key, |record| {
+            record.profile.find_key(key).is_some_and(|key| key.scopes.is_none())
+        })
+    }
+
     /// Returns the roles with which `key` reads. Of the scopes, only `read` includes `auditor`.
     pub fn find_read_roles(
         &self,

@@ -12,7 +12,7 @@ use dalton_client_protocol::{
     StateQuery, Statement,
 };
 use dalton_ledger::{HeightUnavailable, Ledger};
-use dalton_types::{Application, Height, Signer, ValidatorStatus};
+use dalton_types::{Application, CreditCursor, Height, Signer, ValidatorStatus};
 
 use crate::{Connection, LedgerThread, NodeStatus};
 
@@ -160,6 +160,17 @@ pub(super) fn read_state(
         }
         StateQuery::AccountProfile(account) => {
             StateAnswer::AccountProfiles(Vec::from_iter(ledger.get_profile_at(&account, height)?))
+        }
+        StateQuery::AccountLimits(account) => StateAnswer::AccountLimits(Vec::from_iter(
+            ledger.get_account_limits_at(&account, height)?,
+        )),
+        StateQuery::CreditLines { auctioneer, after } => StateAnswer::CreditLines(
+            ledger.list_credit_usage_at(&auctioneer, after, PAGE_LENGTH, height)?,
+        ),
+        StateQuery::CreditLine { auctioneer, bidder_list, bidder } => {
+            let entry = CreditCursor { bidder_list, bidder };
+            let usage = ledger.get_credit_usage_at(&auctioneer, entry, height)?;
+            StateAnswer::CreditLines(Vec::from_iter(usage))
         }
         StateQuery::MoneySupply => StateAnswer::MoneySupply(ledger.get_money_supply_at(height)?),
         StateQuery::Upgrade => StateAnswer::Upgrade(ledger.get_upgrade_state_at(height)?.clone()),

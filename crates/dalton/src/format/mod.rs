@@ -2,6 +2,7 @@
 
 mod accounts;
 mod auctions;
+pub mod limits;
 mod statements;
 
 use std::path::Path;
@@ -409,6 +410,7 @@ pub fn format_operation(operation: &Operation) -> String {
             format_operation(&Operation::RemoveKey { public_key: *old_key })
                 + &format_field("New key", new_key.to_address())
         }
+        Operation::SetLimits { keys, exposures } => limits::format_limit_changes(keys, exposures),
         Operation::SetThreshold { threshold } => format_field("Threshold", threshold),
         Operation::FreezeAccount { account } => format_field("Freeze", account.to_address()),
         Operation::UnfreezeAccount { account, cancels_recovery } => {

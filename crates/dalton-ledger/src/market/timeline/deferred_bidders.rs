@@ -107,12 +107,15 @@ impl DeferredBidders {
     fn compute_exposure_cents(&self, market: &Market, account: u32) -> u64 {
         let mut limits_cents = BTreeMap::new();
         let exposures_cents = self.iter_auctions(market, account).map(|auction| {
-            let Some(list) = auction.list else { return auction.max_lent_cents };
+            let sealed = &market.auctions[&auction.key.1];
+            let own_limit = market.member_limits.find_exposure_limit_cents(account, sealed);
+            let max_cents = auction.max_lent_cents.min(own_limit.unwrap_or(u64::MAX));
+            let Some(list) = auction.list else { return max_cents };
             let limit_cents = limits_cents.entry((list, auction.key.0)).or_insert_with(|| {
                 let bidder = market.deferred.books[&auction.key].bidders[&account].key;
                 market.get_line_at_cutoff(list, bidder, auction.key.0).limit_cents
             });
-            auction.max_lent_cents.min(*limit_cents)
+            max_cents.min(*limit_cents)
         });
         exposures_cents.fold(0, u64::saturating_add)
     }

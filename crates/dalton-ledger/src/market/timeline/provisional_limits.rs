@@ -176,7 +176,7 @@ impl Market {
     /// Returns the limits with which rules version 3 clears the auction.
     pub(in crate::market) fn get_corrected_limits(
         &self,
-        id: AuctionId,
+        closed @ &ClosedAuction { id, .. }: &ClosedAuction,
         participant: &Participant,
         list: Option<ListId>,
     ) -> BidderLimits {
@@ -195,7 +195,9 @@ impl Market {
         });
         let funds_cents =
             funds_cents.or(limits.funds_cents).map(|cents| cents.saturating_add(replaceable_cents));
-        BidderLimits { funds_cents, ..limits }
+        let exposure_cents =
+            self.find_unused_exposure_cents(closed, participant.account_index, replaceable_cents);
+        BidderLimits { funds_cents, exposure_cents, ..limits }
     }
 
     /// Returns the hold that the account's auctions with a cutoff up to `last_ms` need.

@@ -29,7 +29,7 @@ fn create_replacement(ladders: impl IntoIterator<Item = Ladder>) -> Operation {
 }
 
 impl Harness {
-    fn seal_ladder(
+    pub(super) fn seal_ladder(
         &mut self,
         id: AuctionId,
         bidder: usize,

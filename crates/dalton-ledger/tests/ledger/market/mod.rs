@@ -11,6 +11,7 @@ mod key_reports;
 mod ladders;
 mod limits;
 mod loans;
+mod member_limits;
 mod opening;
 mod outages;
 mod phases;

@@ -171,8 +171,10 @@ fn scoped_keys_deal_only_with_their_counterparties() {
     harness
         .commit_operation(AUCTIONEER, add_key(11, Some(Scopes { auction: true, ..limit_to(1) })));
     harness.set_credit_limit(1, 1000);
-    let [unlisted, listed] = [terms, harness.create_lending_terms()]
-        .map(|terms| Operation::CreateAuction { terms: Box::new(terms) });
+    let [unlisted, listed] = [terms, harness.create_lending_terms()].map(|mut terms| {
+        (terms.clearing.reserve_rate_ppm, terms.clearing.accepts_any_rate) = (Some(0), false);
+        Operation::CreateAuction { terms: Box::new(terms) }
+    });
     let (bidding_key, auction_key) = ((1, 10), (AUCTIONEER, 11));
     for (signer, operation, expected) in [
         (bidding_key, create_bid(own_id, 0, 1), true),

@@ -36,6 +36,7 @@ pub(super) fn create_auction_state(height: u64, phase: AuctionPhase) -> SealedAu
         sealing_key: SealingKey::ZERO,
         opening_key: None,
         has_rules_version_2: true,
+        has_rules_version_6: true,
         phase,
         extension_count: 0,
         last_activity_height: Height(height),

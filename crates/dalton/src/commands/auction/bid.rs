@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use dalton_auction::{FinalBid, clear_bids};
+use dalton_auction::{CheckOrder, FinalBid, clear_bids};
 use dalton_client::{Bid, Client, seal_bids, seal_proposed_bids};
 use dalton_types::{
     AuctionId, AuctionPhase, AuctionTerms, BidContent, BidderLimits, EventStatus, OpenBid,
@@ -195,9 +195,10 @@ async fn find_auction(
 /// The ledger finds an invalid bid only when it opens it, which is too late to correct it.
 fn check_bids(terms: &AuctionTerms, labels: &[String], bids: &[Bid]) -> Result<()> {
     terms.validate()?;
-    let create_bid = |bid: &Bid| FinalBid { bidder_index: 0, content: Some(bid.content) };
+    let create_bid = |bid: &Bid| FinalBid { content: Some(bid.content), ..FinalBid::default() };
     let final_bids: Vec<_> = bids.iter().map(create_bid).collect();
-    let statuses = clear_bids(terms, &final_bids, &[BidderLimits::default()]).statuses;
+    let statuses =
+        clear_bids(terms, CheckOrder::BestRate, &final_bids, &[BidderLimits::default()]).statuses;
     let terms = &terms.clearing;
     let describe_error = |((label, bid), status): ((&String, &Bid), EventStatus)| {
         let rule = match (status, terms.reserve_rate_ppm, terms.noncompetitive_limit_cents) {

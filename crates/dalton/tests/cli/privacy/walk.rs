@@ -155,6 +155,9 @@ pub fn list_requests(fixture: &Fixture, height: Height) -> Vec<Request> {
         StateQuery::BookedBalance(alice),
         StateQuery::HeldCutoffs,
         StateQuery::StoredBids { auction_id, bidder: alice },
+        StateQuery::AccountLimits(alice),
+        StateQuery::CreditLines { auctioneer: alice, after: None },
+        StateQuery::CreditLine { auctioneer: alice, bidder_list: 0, bidder: alice },
     ];
     let mut queries = vec![
         Query::Status,
