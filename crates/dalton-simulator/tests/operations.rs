@@ -44,6 +44,7 @@ fn check_seeds(scenario_text: &str, seed_count: u64) -> Vec<Report> {
 fn every_operation_succeeds_in_chaos() {
     let mut reports = check_seeds(include_str!("../../../scenarios/chaos-operations.toml"), 24);
     reports.extend(check_seeds(include_str!("../../../scenarios/chaos-ladders.toml"), 6));
+    reports.extend(check_seeds(include_str!("../../../scenarios/chaos-limits.toml"), 4));
     let changes = list_kinds::<ConfigurationChange>().into_iter().map(|it| format!("change {it}"));
     let mut kinds: BTreeSet<_> = list_kinds::<Operation>().into_iter().chain(changes).collect();
     kinds.retain(|kind| reports.iter().all(|report| !report.successful_kinds.contains(kind)));

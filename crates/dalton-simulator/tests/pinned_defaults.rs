@@ -24,6 +24,7 @@ fn omitted_keys_keep_their_values() {
         "[[sealed_auctions]]\ncutoff_s = 5\n[operations]\ntx_per_s = 1\nupdate_interval_s = 1";
     let Scenario { sealed_auctions, operations, .. } = Scenario::parse(text).unwrap();
     assert_eq!([sealed_auctions[0].ladder_percent, operations.unwrap().ladder_percent], [0.0; 2]);
+    assert_eq!(operations.unwrap().set_limits_percent, 0.0);
 }
 
 /// Names the fields that a seed draws, so that a new key does not change the text.

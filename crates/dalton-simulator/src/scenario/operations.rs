@@ -17,6 +17,9 @@ pub struct OperationsConfig {
     /// The share of the bids, amendments and withdrawals that are `replace_ladders` instead.
     #[serde(default)]
     pub ladder_percent: f64,
+    /// The share of the operations that are `set_limits`.
+    #[serde(default)]
+    pub set_limits_percent: f64,
 }
 
 impl OperationsConfig {
@@ -24,6 +27,7 @@ impl OperationsConfig {
         check_range("operations.tx_per_s", self.tx_per_s, 0.1, 10_000.0)?;
         check_range("operations.update_interval_s", self.update_interval_s, 0.1, 1e6)?;
         check_range("operations.ladder_percent", self.ladder_percent, 0.0, 100.0)?;
+        check_range("operations.set_limits_percent", self.set_limits_percent, 0.0, 100.0)?;
         let vacant_count = dalton_types::MAX_VALIDATOR_COUNT - scenario.validators.count;
         let spare_count = self.spare_validator_count.into();
         check_range("operations.spare_validator_count", spare_count, 0.0, vacant_count as f64)?;

@@ -1,8 +1,8 @@
 //! The load's accounts, and the operations on keys, roles, money and archives.
 
 use dalton_types::{
-    AccountKey, Digest, GenesisAccount, HeightRange, Operation, PrivateKey, PublicKey, Roles,
-    Scopes, Signer, StoreId,
+    AccountKey, Digest, ExposureLimitChange, GenesisAccount, HeightRange, KeyLimits,
+    KeyLimitsChange, Operation, PrivateKey, PublicKey, Roles, Scopes, Signer, StoreId,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -106,6 +106,25 @@ impl OperationLoad {
             13 => from_administrator(Operation::RedeemMoney { amount_cents, reference }),
             _ => return self.draw_confirmation(),
         })
+    }
+
+    /// Each bound excludes some of the load's bids and auctions.
+    pub(super) fn draw_limits(&mut self) -> Option<Draw> {
+        let (account, auctioneer) = (self.draw_member(), self.draw_member());
+        let (profile, rng) = (self.observer.find_profile(&account)?, &mut self.rng);
+        let limits = KeyLimits {
+            max_total_cents: Some(rng.random_range(0..2 * MEMBER_BALANCE_CENTS)),
+            min_lending_rate_ppm: rng.random_range(41_980..42_030),
+            max_borrowing_rate_ppm: rng.random_range(42_010..42_060),
+            max_term_ms: rng.random_range(4000..12_000),
+            accepts_any_rate: rng.random_bool(0.8),
+        };
+        let public_key = profile.keys.choose(rng)?.public_key;
+        let keys =
+            vec![KeyLimitsChange { public_key, limits: rng.random::<bool>().then_some(limits) }];
+        let limit_cents = rng.random_bool(0.8).then(|| rng.random_range(0..MEMBER_BALANCE_CENTS));
+        let exposures = vec![ExposureLimitChange { auctioneer, limit_cents }];
+        Some((account, Operation::SetLimits { keys, exposures }))
     }
 
     fn draw_confirmation(&mut self) -> Option<Draw> {

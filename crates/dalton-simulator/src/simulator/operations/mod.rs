@@ -83,7 +83,9 @@ impl OperationLoad {
         while self.next_operation_at <= now.min(world.measured.end) {
             let gap_s = self.rng.sample::<f64, _>(Exp1) / self.config.tx_per_s;
             self.next_operation_at = self.next_operation_at.add_seconds(gap_s);
+            let limits_share = self.config.set_limits_percent / 100.0;
             let draw = match self.rng.random_range(0..20) {
+                _ if limits_share > 0.0 && self.rng.random_bool(limits_share) => self.draw_limits(),
                 0 => {
                     transactions.extend(self.repeat_proposal());
                     continue;
