@@ -291,7 +291,11 @@ impl<A: Application> Replica<A> {
     pub fn handle_timers(&mut self) {
         for timer in Timer::ALL {
             if self.env.timers.take_if_due(timer, self.env.now.monotonic) {
-                if !matches!(timer, Timer::Flush | Timer::FlushBids | Timer::Stream) {
+                // No batch of a pending block waits among the arrivals.
+                if !matches!(
+                    timer,
+                    Timer::Flush | Timer::FlushBids | Timer::Stream | Timer::Execute
+                ) {
                     self.accept_arrivals();
                 }
                 match timer {
