@@ -111,7 +111,7 @@ impl BatchExchange {
         }
     }
 
-    fn discard_batch(
+    pub(super) fn discard_batch(
         &mut self,
         env: &mut Environment,
         chain: &impl ChainView,

@@ -182,6 +182,7 @@ impl<A: Application> Replica<A> {
         if !matches!(
             message,
             Message::Stream(_)
+                | Message::Batch { .. }
                 | Message::Vote(_)
                 | Message::Status(_)
                 | Message::Keepalive
@@ -211,7 +212,7 @@ impl<A: Application> Replica<A> {
             Message::Batch { batch, signature, verifiers } => {
                 let received = ReceivedBatch { batch, signature, verifiers, received_at };
                 let arrival =
-                    self.batches.handle_batch(&mut self.env, &self.chain, sender, received);
+                    self.batches.queue_whole_batch(&mut self.env, &self.chain, sender, received);
                 self.handle_batch_arrival(arrival);
             }
             Message::Stream(message) => {
