@@ -14,6 +14,7 @@ use dalton_types::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use super::transactions::KnownConfiguration;
 use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 use crate::session::describe_unexpected_response;
@@ -63,12 +64,18 @@ impl Adapter {
         &self,
         id: AuctionId,
         bidder: Option<PublicKey>,
+        known: KnownConfiguration,
     ) -> Result<Option<EventCertificate>, ApiError> {
         let block = self.load_outcome(id, bidder).await?;
         let is_selected = |event: &LedgerEvent| event.is_outcome_of(id, bidder);
         let certificates =
             block.certify_events(&self.config.configurations.get_chain(), is_selected);
-        Ok(certificates.map_err(|error| ErrorCode::Unavailable.with_message(error))?.pop())
+        let certificate =
+            certificates.map_err(|error| ErrorCode::Unavailable.with_message(error))?.pop();
+        Ok(certificate.map(|it| EventCertificate {
+            configurations: known.omit_proofs(it.configurations),
+            ..it
+        }))
     }
 }
 
@@ -76,6 +83,8 @@ impl Adapter {
 #[serde(deny_unknown_fields)]
 pub struct ResultParameters {
     auction_id: AuctionId,
+    #[serde(default)]
+    known_configuration: KnownConfiguration,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -86,9 +95,9 @@ pub struct ResultAnswer {
 
 pub async fn get_result(
     adapter: Arc<Adapter>,
-    ResultParameters { auction_id }: ResultParameters,
+    ResultParameters { auction_id, known_configuration }: ResultParameters,
 ) -> Result<ResultAnswer, ApiError> {
-    let certificate = adapter.certify_outcome(auction_id, None).await?;
+    let certificate = adapter.certify_outcome(auction_id, None, known_configuration).await?;
     Ok(ResultAnswer { certificate: certificate.ok_or_else(describe_unexpected_response)? })
 }
 
@@ -97,6 +106,8 @@ pub async fn get_result(
 pub struct SettlementParameters {
     auction_id: AuctionId,
     bidder: PublicKey,
+    #[serde(default)]
+    known_configuration: KnownConfiguration,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -108,9 +119,17 @@ pub struct SettlementAnswer {
 
 pub async fn get_settlement(
     adapter: Arc<Adapter>,
-    SettlementParameters { auction_id, bidder }: SettlementParameters,
+    SettlementParameters { auction_id, bidder, known_configuration }: SettlementParameters,
 ) -> Result<SettlementAnswer, ApiError> {
-    Ok(SettlementAnswer { certificate: adapter.certify_outcome(auction_id, Some(bidder)).await? })
+    Ok(SettlementAnswer {
+        certificate: adapter.certify_outcome(auction_id, Some(bidder), known_configuration).await?,
+    })
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DemandParameters {
+    auction_id: AuctionId,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -130,7 +149,7 @@ struct DemandLevel {
 
 pub async fn get_demand(
     adapter: Arc<Adapter>,
-    ResultParameters { auction_id }: ResultParameters,
+    DemandParameters { auction_id }: DemandParameters,
 ) -> Result<DemandAnswer, ApiError> {
     let blocks = adapter.load_settlement_blocks(auction_id).await?;
     let events = blocks.iter().flat_map(BlockContent::get_events);

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::blocks::{KEEPALIVE_INTERVAL, create_event_body, encode_event, parse_last_event_id};
+use super::transactions::KnownConfiguration;
 use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 use crate::session::{Session, describe_unexpected_response};
@@ -42,9 +43,16 @@ impl Adapter {
         }
     }
 
-    fn add_configurations(&self, entry: &mut StatementEntry) -> Result<(), ApiError> {
-        entry.set_block(entry.get_block().clone(), self.find_proofs(entry.get_block())?);
-        Ok(())
+    /// Returns the encoded size of the proofs that it adds.
+    fn add_configurations(
+        &self,
+        entry: &mut StatementEntry,
+        known: KnownConfiguration,
+    ) -> Result<usize, ApiError> {
+        let proofs = known.omit_proofs(self.find_proofs(entry.get_block())?);
+        let size_bytes = get_encoded_size(&proofs);
+        entry.set_block(entry.get_block().clone(), proofs);
+        Ok(size_bytes)
     }
 }
 
@@ -59,6 +67,8 @@ pub struct EntriesParameters {
     skipped_count: u32,
     /// Exclusive.
     end_ms: Timestamp,
+    #[serde(default)]
+    known_configuration: KnownConfiguration,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -74,7 +84,7 @@ pub struct EntriesAnswer {
 
 pub async fn list_account_entries(
     adapter: Arc<Adapter>,
-    EntriesParameters { public_key, start_ms, skipped_count, end_ms }: EntriesParameters,
+    EntriesParameters { public_key, start_ms, skipped_count, end_ms, known_configuration }: EntriesParameters,
 ) -> Result<EntriesAnswer, ApiError> {
     let start = StatementCursor { time_ms: start_ms, skipped_count };
     let StatementPage { mut entries, mut next, mut is_last } =
@@ -86,8 +96,7 @@ pub async fn list_account_entries(
             entries.truncate(index);
             break;
         }
-        proof_bytes += get_encoded_size(&adapter.find_proofs(entries[index].get_block())?);
-        adapter.add_configurations(&mut entries[index])?;
+        proof_bytes += adapter.add_configurations(&mut entries[index], known_configuration)?;
     }
     Ok(EntriesAnswer {
         entries,
@@ -182,6 +191,8 @@ pub struct AccountStreamParameters {
     public_key: PublicKey,
     /// The default is the next block. A `Last-Event-ID` header takes precedence.
     cursor: Option<StatementCursor>,
+    #[serde(default)]
+    known_configuration: KnownConfiguration,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -193,6 +204,7 @@ pub struct EntryAnswer {
 struct EntryReader {
     session: Session,
     account: PublicKey,
+    known_configuration: KnownConfiguration,
     /// What is left of the last page.
     entries: std::vec::IntoIter<StatementEntry>,
     next: StatementCursor,
@@ -200,7 +212,7 @@ struct EntryReader {
 
 pub async fn stream_account(
     adapter: Arc<Adapter>,
-    AccountStreamParameters { public_key: account, cursor }: AccountStreamParameters,
+    AccountStreamParameters { public_key: account, cursor, known_configuration }: AccountStreamParameters,
     headers: HeaderMap,
 ) -> Result<Body, ApiError> {
     let start = match parse_last_event_id(&headers, "a cursor")?.or(cursor) {
@@ -210,7 +222,13 @@ pub async fn stream_account(
     let mut session = adapter.open_session().await?;
     let request = Request::StreamAccount { request_id: 0, account, start, end_ms: None };
     session.writer.write_frames(&encode_frame(&request)).await?;
-    let reader = EntryReader { session, account, entries: Default::default(), next: start };
+    let reader = EntryReader {
+        session,
+        account,
+        known_configuration,
+        entries: Default::default(),
+        next: start,
+    };
     create_event_body(reader, move |reader| {
         let adapter = adapter.clone();
         async move { adapter.run_on_worker(reader.read_events(adapter.clone())).await }
@@ -235,7 +253,7 @@ impl EntryReader {
         while events.len() < CHUNK_BYTES
             && let Some(mut entry) = self.entries.next()
         {
-            adapter.add_configurations(&mut entry)?;
+            adapter.add_configurations(&mut entry, self.known_configuration)?;
             let line = StatementLine::new(self.account, &entry);
             let fields = format!("event: entry\nid: {}", line.cursor);
             events.extend(encode_event(&fields, &EntryAnswer { line, entry }));

@@ -15,6 +15,7 @@ use schemars::JsonSchema;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::transactions::KnownConfiguration;
 use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 use crate::session::{Session, SessionReader, describe_unexpected_response};
@@ -39,6 +40,8 @@ pub struct SubmitOne {
     #[serde(default = "get_default_wait_ms")]
     #[schemars(range(max = MAX_WAIT_MS))]
     wait_ms: u32,
+    #[serde(default)]
+    known_configuration: KnownConfiguration,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -50,6 +53,8 @@ pub struct SubmitMany {
     #[serde(default = "get_default_wait_ms")]
     #[schemars(range(max = MAX_WAIT_MS))]
     wait_ms: u32,
+    #[serde(default)]
+    known_configuration: KnownConfiguration,
 }
 
 /// Stops at the first element beyond the limit, so that a long list costs no more than a valid one.
@@ -228,7 +233,7 @@ impl Progress {
 
 pub async fn submit_transactions(
     adapter: Arc<Adapter>,
-    SubmitMany { transactions, wait_ms }: SubmitMany,
+    SubmitMany { transactions, wait_ms, known_configuration }: SubmitMany,
 ) -> Result<SubmitManyAnswer, ApiError> {
     if wait_ms > MAX_WAIT_MS {
         adapter.penalize_request(transactions.iter().map(|bytes| 2 * bytes.0.len()).sum());
@@ -261,17 +266,18 @@ pub async fn submit_transactions(
     let Progress { outcomes, blocks, .. } = progress;
     let highest_block = blocks.iter().max_by_key(|block| block.header.height);
     let configurations = highest_block.map(|block| adapter.find_proofs(block)).transpose()?;
+    let configurations = known_configuration.omit_proofs(configurations.unwrap_or_default());
     let complete_outcome =
         |outcome: Option<_>| outcome.unwrap_or_else(|| Outcome::Failed { error: error.clone() });
     let outcomes = outcomes.into_iter().map(complete_outcome).collect();
-    Ok(SubmitManyAnswer { configurations: configurations.unwrap_or_default(), blocks, outcomes })
+    Ok(SubmitManyAnswer { configurations, blocks, outcomes })
 }
 
 pub async fn submit_transaction(
     adapter: Arc<Adapter>,
-    SubmitOne { transaction, wait_ms }: SubmitOne,
+    SubmitOne { transaction, wait_ms, known_configuration }: SubmitOne,
 ) -> Result<SubmitOneAnswer, ApiError> {
-    let request = SubmitMany { transactions: vec![transaction], wait_ms };
+    let request = SubmitMany { transactions: vec![transaction], wait_ms, known_configuration };
     let SubmitManyAnswer { configurations, blocks, mut outcomes } =
         submit_transactions(adapter, request).await?;
     match outcomes.remove(0) {

@@ -13,10 +13,26 @@ use super::state::StatementAnswer;
 use crate::Adapter;
 use crate::error::{ApiError, ErrorCode};
 
+/// The number of a configuration whose proofs the client holds. Certificates omit the proofs up to it.
+#[derive(Clone, Copy, Default, Deserialize, JsonSchema)]
+pub struct KnownConfiguration(u32);
+
+impl KnownConfiguration {
+    /// `proofs` must start at genesis.
+    pub fn omit_proofs(self, proofs: Arc<[ConfigurationProof]>) -> Arc<[ConfigurationProof]> {
+        match self.0 as usize {
+            0 => proofs,
+            known_count => proofs.get(known_count..).unwrap_or_default().into(),
+        }
+    }
+}
+
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TransactionParameters {
     id: TransactionId,
+    #[serde(default)]
+    known_configuration: KnownConfiguration,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -50,12 +66,13 @@ impl Adapter {
 
 pub async fn get_transaction(
     adapter: Arc<Adapter>,
-    TransactionParameters { id }: TransactionParameters,
+    TransactionParameters { id, known_configuration }: TransactionParameters,
 ) -> Result<TransactionAnswer, ApiError> {
     Ok(match adapter.send_query(Query::Transaction(id)).await? {
         Reply::Committed(committed) => {
             let CommittedTransaction { mut certificate, transaction } = *committed;
-            certificate.configurations = adapter.find_proofs(&certificate.block)?;
+            certificate.configurations =
+                known_configuration.omit_proofs(adapter.find_proofs(&certificate.block)?);
             TransactionAnswer::Committed { certificate, transaction }
         }
         Reply::Pending => TransactionAnswer::Pending,

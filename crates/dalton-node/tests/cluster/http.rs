@@ -383,3 +383,47 @@ async fn a_standby_refuses_a_bid_as_misdirected_and_accepts_a_transfer() {
     assert_error(answer, (421, "misdirected"), "standby");
     assert_eq!(client.submit_transaction(&cluster.sign_transfer(1), WAIT_MS).await.0, 200);
 }
+
+#[tokio::test]
+async fn certificates_omit_the_proofs_that_the_client_holds() {
+    let cluster = Cluster::start_with_http(1, |_| {}).await;
+    for port in [1, 2] {
+        let (public_key, address) =
+            (cluster.chain.account_keys[2].get_public_key(), format!("127.0.0.1:{port}"));
+        let change = dalton_types::ConfigurationChange::SetArchive { public_key, address };
+        cluster.commit_update(&cluster.create_client(), vec![change]).await;
+    }
+    let (mut client, transfer) = (cluster.connect_http(0, None).await, cluster.sign_transfer(1));
+    let certificate =
+        crate::harness::commit_transaction(&cluster.create_client(), transfer.clone()).await;
+    let (id, sender) = (transfer.get_id(), transfer.get_body().sender);
+    let complete = client.get_answer(&format!("/v1/transactions/{id}")).await;
+    let all_proofs = complete["certificate"]["configurations"].as_array().unwrap();
+    assert_eq!(all_proofs.len(), 2);
+    for number in 0..4 {
+        let expected = json!(all_proofs.get(number..).unwrap_or_default());
+        let found =
+            client.get_answer(&format!("/v1/transactions/{id}?known_configuration={number}")).await;
+        assert_eq!(found["certificate"]["configurations"], expected);
+        let body = json!({ "transaction": encode_hex(&transfer), "known_configuration": number });
+        let (_, submitted) =
+            client.exchange_json("POST", "/v1/transactions", body.to_string()).await;
+        assert_eq!(submitted["certificate"], found["certificate"]);
+
+        let cursor = certificate.block.header.time_ms.0;
+        let path =
+            format!("/v1/accounts/{sender}/stream?cursor={cursor}&known_configuration={number}");
+        let request = hyper::Request::get(path).body(Default::default()).unwrap();
+        let mut stream_client = cluster.connect_http(0, None).await;
+        let mut body = stream_client.send_request(request).await.into_body();
+        let mut text = String::new();
+        while !text.contains("}\n\n") {
+            let frame =
+                crate::harness::await_with_timeout(http_body_util::BodyExt::frame(&mut body));
+            text += str::from_utf8(frame.await.unwrap().unwrap().data_ref().unwrap()).unwrap();
+        }
+        let data = text.lines().find_map(|line| line.strip_prefix("data: ")).unwrap();
+        let event: serde_json::Value = serde_json::from_str(data).unwrap();
+        assert_eq!(event["entry"]["transaction"]["certificate"]["configurations"], expected);
+    }
+}

@@ -69,7 +69,7 @@ pub fn list_paths(fixture: &Fixture, route: &str, parameters: &[Value]) -> Vec<S
             "loan_id" => format_all([fixture.loan_id]),
             "id" => format_all(fixture.transactions.iter().map(|it| it.get_id())),
             "height" if !is_in_path => return paths,
-            "opening_balance_cents" => return paths,
+            "opening_balance_cents" | "known_configuration" => return paths,
             "height" | "first_height" => format_all(&fixture.heights),
             "time_ms" | "cursor" | "start_ms" | "skipped_count" | "first_index" => format_all([0]),
             "end_ms" => format_all([u64::MAX]),
