@@ -29,8 +29,9 @@ use crate::{Adapter, AdapterServer, endpoints};
 
 const TLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the request line and headers, from the end of the previous response. So it also ends an
-/// idle connection.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(60);
+/// idle connection. A request fails if its sender reuses a connection just as this end closes it, so
+/// this exceeds the idle timeouts of common proxies (60 s) and client libraries (90 s).
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A connection closes when it accepts no byte for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the request line and headers, and a connection's read buffer.

@@ -3,7 +3,7 @@
 use schemars::generate::SchemaSettings;
 use schemars::transform::{RecursiveTransform, Transform};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use crate::error::ErrorBody;
 use crate::json::describe_quoted_integer;
@@ -96,6 +96,7 @@ impl Description {
         for schema in schemas.values_mut() {
             *schema = quote_integers(schema.take().try_into().expect("a definition is a schema"));
         }
+        name_variant_objects(&mut schemas);
         json!({
             "openapi": "3.1.0",
             "info": {
@@ -124,4 +125,49 @@ fn describe_input<Input: JsonSchema>() -> Value {
 fn quote_integers(mut schema: Schema) -> Value {
     RecursiveTransform(describe_quoted_integer).transform(&mut schema);
     schema.into()
+}
+
+/// Moves each object that an enum's variant holds inline to a schema of its own, such as
+/// `StateQueryLoans`. Client generators cannot name such an object, and skip every type that uses it.
+fn name_variant_objects(schemas: &mut Map<String, Value>) {
+    let capitalize = |word: &str| word[..1].to_uppercase() + &word[1..];
+    let mut objects = Vec::new();
+    for (enum_name, schema) in schemas.iter_mut() {
+        let variants = schema.get_mut("oneOf").and_then(Value::as_array_mut).into_iter().flatten();
+        let fields = variants.filter_map(|it| it.get_mut("properties")?.as_object_mut()).flatten();
+        for (field_name, field) in fields.filter(|(_, field)| field.get("properties").is_some()) {
+            let name =
+                enum_name.clone() + &String::from_iter(field_name.split('_').map(capitalize));
+            let reference = json!({ "$ref": format!("#/components/schemas/{name}") });
+            objects.push((name, std::mem::replace(field, reference)));
+        }
+    }
+    for (name, object) in objects {
+        assert!(schemas.insert(name.clone(), object).is_none(), "two schemas are named {name}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn has_nested_inline_object(schema: &Value, is_in_object: bool) -> bool {
+        let is_object = schema.get("properties").is_some();
+        let variants = schema["oneOf"].as_array().into_iter().flatten();
+        let fields = schema["properties"].as_object().into_iter().flat_map(Map::values);
+        (is_object && is_in_object)
+            || variants
+                .chain(fields)
+                .any(|it| has_nested_inline_object(it, is_in_object || is_object))
+    }
+
+    #[test]
+    fn every_object_inside_another_has_a_name() {
+        let document = crate::create_openapi_document();
+        let schemas = document["components"]["schemas"].as_object().unwrap();
+        for (name, schema) in schemas {
+            assert!(!has_nested_inline_object(schema, false), "{name}");
+        }
+        assert!(schemas["StateQueryLoans"]["properties"].get("account").is_some());
+    }
 }
