@@ -173,13 +173,25 @@ impl ApprovalRecord {
         }
     }
 
-    /// Returns the newest of the copies that satisfy `predicate`.
+    /// Returns the newest of the copies that satisfy `predicate`. `paths` must start with
+    /// [`Self::list_paths`].
     fn load_latest(
         paths: &[PathBuf],
         predicate: impl Fn(&Self) -> bool,
     ) -> Result<Option<Self>, FileError> {
-        let records: Result<Vec<_>, _> = paths.iter().map(|path| Self::load(path)).collect();
-        let records = records?.into_iter().flatten().filter(predicate);
+        let mut records = Vec::from_iter(paths.iter().map(|path| Self::load(path)));
+        // The copy beside the key is written first, so that in the data directory is never newer.
+        if let [Ok(Some(_)), data_copy @ Err(_), ..] = &mut records[..]
+            && let Err(error) = std::mem::replace(data_copy, Ok(None))
+        {
+            tracing::warn!(%error, "using the record's copy beside the key");
+        }
+        let records = records
+            .into_iter()
+            .collect::<Result<Vec<_>, _>>()?
+            .into_iter()
+            .flatten()
+            .filter(predicate);
         Ok(records.max_by_key(|it| {
             (it.recovery_count, it.get_round(), it.get_lock().map(|lock| lock.round))
         }))

@@ -533,6 +533,25 @@ async fn a_validator_that_has_installed_an_abandoned_proposal_follows_the_commit
     cluster.wait_for_status(3, |status| status.is_voting && status.epoch > RECOVERED_EPOCH).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_approval_record_yields_only_to_an_intact_copy_beside_the_key() {
+    let mut cluster = Cluster::create(4, |_| {});
+    let [first, second] = [0..3, 0..4].map(|indexes| cluster.propose_from_reports(indexes));
+    let approvals = [0, 1, 2].map(|index| cluster.approve_recovery(index, &first).unwrap());
+    for index in 0..3 {
+        cluster.install_proposal(index, &first, &approvals).unwrap();
+    }
+    for index in [0, 3] {
+        let path = cluster.configs[index].data_directory.join("approved-recovery.toml");
+        fs::write(path, [0; 100]).unwrap();
+    }
+    assert_refused(cluster.approve_in_round(0, &second, 1), "which may be committed");
+    // The key of validator 3 has no copy.
+    assert_refused(cluster.approve_in_round(3, &second, 1), "approved-recovery.toml");
+    cluster.start_installed_nodes(0..3);
+    cluster.commit_transfers(1).await;
+}
+
 #[test]
 fn an_approval_record_without_a_round_is_a_lock() {
     let cluster = Cluster::create(4, |_| {});
