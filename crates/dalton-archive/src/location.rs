@@ -69,6 +69,10 @@ impl StoreLocation {
         self.open_store(base_directory)
     }
 
+    pub fn is_missing_directory(&self, base_directory: &Path) -> bool {
+        self.get_directory(base_directory).is_some_and(|it| matches!(it.try_exists(), Ok(false)))
+    }
+
     fn get_directory(&self, base_directory: &Path) -> Option<PathBuf> {
         (!self.0.contains("://")).then(|| base_directory.join(&self.0))
     }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use dalton_archive::Archive;
+use dalton_archive::{Archive, ArchiveError};
 use dalton_client::tls::{ClientTls, load_acceptor};
 use dalton_client::{Client, ClientConfig, files};
 use dalton_node_runtime::{
     CertificateCheck, DataCheck, Finding, NodeError, STATUS_TIMEOUT, Severity,
     find_required_release, get_local_address, get_running_release,
 };
-use dalton_types::Signer;
+use dalton_types::{Height, Signer};
 use tokio::time::timeout;
 
 use crate::ArchiveConfig;
@@ -56,11 +56,20 @@ pub async fn check_archive_data(config: &ArchiveConfig) -> Result<DataCheck, Nod
     let (_, context) = files::load_genesis(&config.resolve_path(&config.genesis_file))?;
     files::load_private_key(&config.resolve_path(&config.key_file))?;
     config.load_client_config()?;
+    let empty_check =
+        DataCheck { release: get_running_release(), height: Height(0), replayed_block_count: 0 };
+    // The first start creates the store. With a progress file, a missing store is lost or not mounted.
+    let is_unstarted = !config.resolve_path(&config.progress_file).exists();
+    if is_unstarted && config.store.is_missing_directory(&config.directory) {
+        return Ok(empty_check);
+    }
     let store = config.store.open_store(&config.directory)?;
-    let archive = Archive::open(store, Arc::new(context)).await?;
+    let archive = match Archive::open(store, Arc::new(context)).await {
+        Err(ArchiveError::NoArchive(_)) if is_unstarted => return Ok(empty_check),
+        result => result?,
+    };
     if let Some(release) = find_required_release(archive.get_configurations().get_latest()) {
         return Err(NodeError::ReleaseRequired { release, handover: None });
     }
-    let height = archive.get_last_header().height;
-    Ok(DataCheck { release: get_running_release(), height, replayed_block_count: 0 })
+    Ok(DataCheck { height: archive.get_last_header().height, ..empty_check })
 }

@@ -230,3 +230,18 @@ async fn the_doctor_finds_the_validators_by_the_proofs_in_the_store() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn the_data_check_accepts_a_missing_store_only_before_the_first_start() {
+    let fixture = Fixture::create(&["a"], 500, false).await;
+    let check_data =
+        async || dalton_node_archive::check_archive_data(&fixture.archives[0].config).await;
+    assert_eq!(check_data().await.unwrap().height, Height(0));
+    assert!(!fixture.get_path("a").exists());
+    std::fs::create_dir(fixture.get_path("a")).unwrap();
+    assert_eq!(check_data().await.unwrap().height, Height(0));
+    std::fs::write(fixture.get_path("progress-0"), "").unwrap();
+    check_data().await.unwrap_err();
+    std::fs::remove_dir(fixture.get_path("a")).unwrap();
+    check_data().await.unwrap_err();
+}
