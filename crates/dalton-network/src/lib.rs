@@ -26,6 +26,7 @@ use dalton_types::{ConfigurationProof, LinkStatus, Signer, ValidatorIndex, Valid
 
 pub use config::NetworkConfig;
 pub use dalton_emulation::{EmulationConfig, EmulationError, LinkConditions};
+pub use dalton_transport::IdentityMismatch;
 pub use dalton_transport::{
     DEFAULT_SILENCE_TIMEOUT, FrameLimits, FrameTooLarge, RetirementNotice, RetirementNotices,
 };

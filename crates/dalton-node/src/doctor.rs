@@ -13,7 +13,7 @@ use dalton_client::{Client, ClientConfig, files};
 use dalton_client_protocol::{
     FrameReader, Hello, MAX_RESPONSE_BYTES, Query, Reply, Request, Response, encode_frame,
 };
-use dalton_network::{bind_tcp_listener, bind_udp_socket};
+use dalton_network::{IdentityMismatch, ProbeError, bind_tcp_listener, bind_udp_socket};
 use dalton_node_runtime::{
     CertificateCheck, Finding, NodeError, STATUS_TIMEOUT, Severity, get_local_address,
 };
@@ -59,7 +59,7 @@ pub async fn diagnose_node(
         check_listener("peer_listen_address", config.peer_listen_address, bind_udp_socket),
         check_listener("client_listen_address", config.client_listen_address, bind_tcp_listener),
     ];
-    findings.extend(check_peers(&membership));
+    findings.extend(check_peers(config, &membership));
     findings.push(check_clock_source());
     let mut endpoints = list_endpoints(config, &membership.linked_context);
     let own_endpoints = endpoints.iter().filter(|endpoint| endpoint.validator == membership.index);
@@ -155,22 +155,30 @@ fn check_listener<T>(
     severity.create_finding(name, format!("{address}: {state}"))
 }
 
-fn check_peers(membership: &Membership) -> Vec<Finding> {
+fn check_peers(config: &NodeConfig, membership: &Membership) -> Vec<Finding> {
     let context = &membership.linked_context;
     let peers = context.validators.iter_entries().map(|(index, entry)| (index, entry.public_key));
-    let get_address = |index: ValidatorIndex| &membership.peer_addresses[index.to_usize()];
-    let results: Vec<_> = std::thread::scope(|scope| {
+    let own_address = get_local_address(config.peer_listen_address).to_string();
+    let get_address = |index: ValidatorIndex| match index == membership.index {
+        true => &own_address,
+        false => &membership.peer_addresses[index.to_usize()],
+    };
+    let mut results: Vec<_> = std::thread::scope(|scope| {
         let start_probe = |(index, public_key)| {
             let address = get_address(index);
             scope.spawn(move || {
                 (index, dalton_network::probe_peer(address, context.chain_id, index, public_key))
             })
         };
-        let probes: Vec<_> =
-            peers.filter(|&(index, _)| index != membership.index).map(start_probe).collect();
+        let probes: Vec<_> = peers.map(start_probe).collect();
         probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")).collect()
     });
-    let reachable = results.iter().filter(|(_, result)| result.is_ok()).map(|(index, _)| *index);
+    let own_result = results.extract_if(.., |(index, _)| *index == membership.index).next();
+    let own_error = own_result.and_then(|(_, result)| result.err());
+    let reachable = results
+        .iter()
+        .filter(|(_, result)| is_reachable(result, own_error.as_ref()))
+        .map(|(index, _)| *index);
     let stake = context.validators.sum_stake(reachable.chain([membership.index]));
     let required = context.validators.get_quorum_stake();
     let message =
@@ -180,12 +188,28 @@ fn check_peers(membership: &Membership) -> Vec<Finding> {
         let is_ok = result.as_ref().is_ok_and(|&round_trip| round_trip <= MAX_ASSUMED_ROUND_TRIP);
         let state = match result {
             Ok(round_trip) => format!("round trip {round_trip:.1?}"),
+            Err(_) if is_reachable(&result, own_error.as_ref()) => {
+                "it runs the protocol of the running validator, which this binary lacks".into()
+            }
             Err(error) => format!("{error}"),
         };
         let message = format!("{}: {state}", get_address(index));
         Severity::Warning.unless(is_ok).create_finding(format_args!("peer {index}"), message)
     };
     results.into_iter().map(describe_result).chain([quorum]).collect()
+}
+
+/// `own_error` is that of probing the running validator. Until a switch, that and its peers can run
+/// another release than this binary.
+fn is_reachable(result: &Result<Duration, ProbeError>, own_error: Option<&ProbeError>) -> bool {
+    use IdentityMismatch::{LocalVersionTooOld, RemoteVersionTooOld};
+    match (result, own_error) {
+        (Err(ProbeError::Mismatch(mismatch)), Some(ProbeError::Mismatch(own_mismatch))) => {
+            mismatch == own_mismatch
+                && matches!(mismatch, RemoteVersionTooOld(_) | LocalVersionTooOld(_))
+        }
+        _ => result.is_ok(),
+    }
 }
 
 /// Checks the kernel's error bound, whichever daemon disciplines the system clock.
@@ -283,5 +307,19 @@ mod tests {
         }
         let finding = check_error_bound(Err(ErrorKind::PermissionDenied.into()));
         assert_eq!(finding.severity, Severity::Error);
+    }
+
+    #[test]
+    fn a_peer_of_another_protocol_is_reachable_only_if_the_running_validator_has_that_protocol() {
+        use IdentityMismatch::{RemoteVersionTooOld, WrongKey};
+        for (mismatch, own_mismatch, expected) in [
+            (RemoteVersionTooOld(6), Some(RemoteVersionTooOld(6)), true),
+            (RemoteVersionTooOld(5), Some(RemoteVersionTooOld(6)), false),
+            (RemoteVersionTooOld(6), None, false),
+            (WrongKey, Some(WrongKey), false),
+        ] {
+            let own_error = own_mismatch.map(ProbeError::from);
+            assert_eq!(is_reachable(&Err(mismatch.into()), own_error.as_ref()), expected);
+        }
     }
 }
