@@ -61,7 +61,7 @@ impl CatchUpServer {
     }
 
     pub fn queue_request(&self, peer: ValidatorIndex, request: CatchUpRequest) {
-        self.0.update_state(|backlog| match backlog.iter_mut().find(|entry| entry.0 == peer) {
+        self.0.post_update(move |backlog| match backlog.iter_mut().find(|entry| entry.0 == peer) {
             Some((_, requests)) if requests.len() >= request.get_queue_limit() => {}
             Some((_, requests)) => requests.push_back(request),
             None => backlog.push_back((peer, VecDeque::from([request]))),

@@ -28,7 +28,9 @@ impl ExecutionWorker {
     }
 
     pub fn start_job(&self, job: ExecutionJob) {
-        let previous = self.job.update_state(|queued| queued.replace(job));
-        assert!(previous.is_none(), "an execution job started before the previous one had run");
+        self.job.post_update(|queued| {
+            let previous = queued.replace(job);
+            assert!(previous.is_none(), "an execution job started before the previous one had run");
+        });
     }
 }

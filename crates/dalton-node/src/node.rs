@@ -175,7 +175,7 @@ impl Node {
         let prunable_block_count = Arc::default();
         let handler = peers::create_event_handler(
             clock.clone(),
-            inbox.clone(),
+            inbox.clone_for_vote_thread(),
             sync_inbox.clone(),
             prunable_ranges.clone(),
             membership.configurations.clone(),
@@ -281,7 +281,7 @@ impl Node {
         let thread_count = config.limits.verification_thread_count;
         let driver = Driver {
             account_limits: AccountLimits::new(config.limits.max_account_transactions_per_second),
-            close_timer: CloseTimer::start(&mut threads, &clock, inbox.clone())?,
+            close_timer: CloseTimer::start(&mut threads, &clock, inbox.clone_for_vote_thread())?,
             verification: Verification::start(&mut threads, thread_count, context, &inbox)?,
             execution: ExecutionWorker::start(&mut threads, inbox.clone())?,
             catch_up: CatchUpServer::start(
@@ -310,7 +310,7 @@ impl Node {
             network,
             machine: dalton_validator::DictionaryCodec::new(machine),
             clock,
-            inbox: inbox.clone(),
+            inbox: inbox.clone_for_vote_thread(),
             metrics,
             recent_blocks,
             status_publisher: StatusPublisher::new(ledger_thread, storage.get_reader()),
@@ -373,7 +373,7 @@ fn create_storage_handler(
     stop_signal: &Arc<StopSignal>,
     inbox: &Inbox,
 ) -> impl FnMut(StorageEvent) + Clone + Send + use<> {
-    let (stop_signal, inbox) = (stop_signal.clone(), inbox.clone());
+    let (stop_signal, inbox) = (stop_signal.clone(), inbox.clone_for_vote_thread());
     move |event| match event {
         StorageEvent::Persisted { sequence } => {
             inbox.push_event(Event::Persisted { sequence }, None);

@@ -30,7 +30,7 @@ impl OpeningWorkers {
     }
 
     pub fn queue_job(&self, job: Box<OpeningJob>) {
-        self.jobs.update_state(|jobs| jobs.push_back(job));
+        self.jobs.post_update(|jobs| jobs.push_back(job));
     }
 }
 

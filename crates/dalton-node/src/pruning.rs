@@ -166,7 +166,7 @@ impl Pruning {
             now_ms: status.cluster_time_ms,
         };
         let input = PruningInput { confirmations, usable_bytes };
-        self.mailbox.update_state(|pending| *pending = Some(input));
+        self.mailbox.post_update(|pending| *pending = Some(input));
     }
 }
 

@@ -46,6 +46,6 @@ impl SealingWorkers {
             Lane::Generation => &self.generation,
             Lane::Recovery => &self.recovery,
         };
-        slot.update_state(|slot| *slot = Some(job));
+        slot.post_update(|slot| *slot = Some(job));
     }
 }

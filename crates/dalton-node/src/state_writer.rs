@@ -50,12 +50,11 @@ impl StateWriter {
     }
 
     pub fn store_snapshot(&self, snapshot: Snapshot) {
-        // Freeing a replaced snapshot is slow, so it happens outside the lock.
-        drop(self.0.update_state(|pending| pending.snapshot.replace(snapshot)));
+        self.0.post_update(|pending| pending.snapshot = Some(snapshot));
     }
 
     pub fn store_calibration(&self, calibration: Calibration) {
-        self.0.update_state(|pending| pending.calibration = Some(calibration));
+        self.0.post_update(|pending| pending.calibration = Some(calibration));
     }
 }
 

@@ -59,7 +59,7 @@ impl SyncInbox {
     }
 
     pub fn set_progress(&self, progress: Progress) {
-        self.0.update_state(|inputs| inputs.progress = Some(progress));
+        self.0.post_update(move |inputs| inputs.progress = Some(progress));
     }
 
     /// Call it before the protocol thread starts.

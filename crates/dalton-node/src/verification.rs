@@ -54,17 +54,17 @@ impl Verification {
     }
 
     pub fn queue_group(&self, group: Vec<Arc<Batch>>) {
-        self.groups.update_state(|groups| groups.push_back(group));
+        self.groups.post_update(|groups| groups.push_back(group));
     }
 
     /// Removes the batches that no block after the committed `block_time_ms` can hold.
     pub fn drop_expired_batches(&self, block_time_ms: Timestamp, parameters: &Parameters) {
-        self.groups.update_and_wake_if(|groups| {
+        let parameters = parameters.clone();
+        self.groups.post_update(move |groups| {
             groups.retain_mut(|group| {
-                group.retain(|batch| !batch.id.is_expired_at(block_time_ms, parameters));
+                group.retain(|batch| !batch.id.is_expired_at(block_time_ms, &parameters));
                 !group.is_empty()
             });
-            false
         });
     }
 }

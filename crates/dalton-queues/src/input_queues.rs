@@ -6,7 +6,6 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use dalton_admission::BidWaits;
 use dalton_types::{AuctionId, LinkStatus, Refusal, ValidatorIndex};
 use dalton_validator::Event;
 
@@ -81,7 +80,8 @@ pub struct InputQueues<Permit, Inspection> {
     /// The bids before, in and after verification. A round removes those that it takes, and the
     /// driver those that it refuses earlier.
     pub waiting_bids: BTreeSet<WaitingBid>,
-    pub undecoded_bids: BidWaits,
+    /// The first arrival of the input that may be a bid and is not decoded yet.
+    pub undecoded_since: Option<Instant>,
     /// The first arrival of a bid in the last round, whose events preceded its admission.
     round_bid_received_at: Option<Instant>,
     backlogs: BTreeMap<BacklogKey, PeerBacklog<Permit>>,
@@ -98,7 +98,7 @@ impl<Permit, Inspection> Default for InputQueues<Permit, Inspection> {
             link_statuses: None,
             refused_bids: BTreeMap::new(),
             waiting_bids: BTreeSet::new(),
-            undecoded_bids: BidWaits::default(),
+            undecoded_since: None,
             round_bid_received_at: None,
             backlogs: BTreeMap::new(),
             next_round_at: None,
@@ -177,9 +177,6 @@ impl<Permit, Inspection> InputQueues<Permit, Inspection> {
     fn move_events(&mut self, round: &mut VecDeque<QueuedEvent<Permit>>, now: Instant) -> usize {
         let statuses = self.link_statuses.take();
         self.events.extend(statuses.map(|statuses| (Event::LinkStatuses(statuses), None)));
-        if let Some(received_at) = self.undecoded_bids.take_first_refusal() {
-            self.add_refused_bid(None, received_at);
-        }
         // They must precede a queued close.
         for (auction_id, received_at) in std::mem::take(&mut self.refused_bids) {
             let age = now.saturating_duration_since(received_at);
@@ -188,7 +185,7 @@ impl<Permit, Inspection> InputQueues<Permit, Inspection> {
         let is_delayed = |received_at| now.saturating_duration_since(received_at) > MAX_BID_DELAY;
         let has_delayed_bid = || {
             self.waiting_bids.first().is_some_and(|&(received_at, _)| is_delayed(received_at))
-                || self.undecoded_bids.find_first_start().is_some_and(is_delayed)
+                || self.undecoded_since.is_some_and(is_delayed)
         };
         let has_input = !self.events.is_empty() || self.submissions.get_size_bytes() != [0; 2];
         if self.round_bid_received_at.take().is_some_and(is_delayed)

@@ -11,6 +11,7 @@ mod verification;
 
 pub use admission::{
     AdmissionQueue, Allowance, FlushDeadline, Submission, SubmissionContext, Verifier, WaitingBid,
+    sum_submission_bytes,
 };
 pub use close_deadlines::CloseDeadlines;
 pub use input_queues::{InputQueues, Round, is_overload_refusal};

@@ -8,6 +8,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use dalton_ledger::{Ledger, LedgerMirror, MirrorUpdate};
@@ -60,7 +62,6 @@ type Read = Box<dyn FnOnce(&Ledger, &NodeStatus) + Send>;
 #[derive(Default)]
 struct Queues {
     updates: Vec<MirrorUpdate>,
-    queued_transaction_count: usize,
     /// With the system time of its publication, which also advances while the host is suspended.
     status: Option<(Arc<NodeStatus>, SystemTime)>,
     announced_height: Height,
@@ -77,14 +78,22 @@ impl Queues {
 }
 
 #[derive(Clone)]
-pub struct LedgerThread(Arc<Mailbox<Queues>>);
+pub struct LedgerThread {
+    mailbox: Arc<Mailbox<Queues>>,
+    /// Of the updates that the thread has not taken.
+    queued_transaction_count: Arc<AtomicUsize>,
+}
 
 impl LedgerThread {
+    fn new(threads: &ThreadGroup) -> Self {
+        Self { mailbox: threads.create_mailbox(), queued_transaction_count: Arc::default() }
+    }
+
     pub fn start(threads: &mut ThreadGroup) -> Result<Self, NodeError> {
-        let handle = Self(threads.create_mailbox());
-        let mailbox = handle.0.clone();
+        let handle = Self::new(threads);
+        let consumer = handle.clone();
         threads.spawn_thread("ledger-reads", ThreadPriority::Normal, move || {
-            run_rounds(&mailbox);
+            run_rounds(&consumer);
             Ok(())
         })?;
         Ok(handle)
@@ -93,36 +102,34 @@ impl LedgerThread {
     /// Holds reads until the state at `height` is published. Call it before a client can learn of
     /// that block.
     pub fn announce_height(&self, height: Height) {
-        self.0.update_and_wake_if(|queues| {
-            queues.announced_height = height;
-            false
-        });
+        self.mailbox.post_without_waking(move |queues| queues.announced_height = height);
     }
 
     /// `status` must be at the height of `ledger`, and all its blocks must be readable. Reads wait
     /// unless this is called several times per second.
     pub fn publish_state(&self, ledger: &Ledger, status: NodeStatus) {
         let mut updates = ledger.take_mirror_updates();
-        if !updates.is_empty()
-            && self.0.read_state(|it| it.queued_transaction_count > MAX_QUEUED_TRANSACTIONS)
-        {
+        let is_behind = !updates.is_empty()
+            && self.queued_transaction_count.load(Relaxed) > MAX_QUEUED_TRANSACTIONS;
+        if is_behind {
             updates = vec![ledger.create_mirror_copy()];
+            self.queued_transaction_count.store(0, Relaxed);
         }
-        // Both hold their previous values afterwards, which are freed outside the lock.
-        let (mut status, mut obsolete) = (Some((Arc::new(status), SystemTime::now())), Vec::new());
-        self.0.update_and_wake_if(|queues| {
-            std::mem::swap(&mut queues.status, &mut status);
+        let counts = updates.iter().map(|it| TRANSACTIONS_PER_UPDATE + it.count_transactions());
+        self.queued_transaction_count.fetch_add(counts.sum(), Relaxed);
+        let status = (Arc::new(status), SystemTime::now());
+        self.mailbox.post_update(|queues| {
+            queues.status = Some(status);
             for update in updates {
                 if update.is_copy() {
-                    obsolete.append(&mut queues.updates);
-                    queues.queued_transaction_count = 0;
+                    queues.updates.clear();
                 }
-                queues.queued_transaction_count +=
-                    TRANSACTIONS_PER_UPDATE + update.count_transactions();
                 queues.updates.push(update);
             }
-            !queues.updates.is_empty() || !queues.reads.is_empty()
         });
+        if is_behind {
+            self.mailbox.try_apply_posts();
+        }
     }
 
     /// Queues `read` at once. The result is `None` if the queue is full or the node stops.
@@ -137,7 +144,7 @@ impl LedgerThread {
                 let _ = sender.send(read(ledger, status));
             }
         });
-        self.0.update_state(|queues| {
+        self.mailbox.update_state(|queues| {
             if queues.reads.len() < MAX_QUEUED_READS {
                 queues.reads.push_back(read);
             }
@@ -146,13 +153,13 @@ impl LedgerThread {
     }
 }
 
-fn run_rounds(mailbox: &Mailbox<Queues>) {
+fn run_rounds(LedgerThread { mailbox, queued_transaction_count }: &LedgerThread) {
     let take_round = |queues: &mut Queues| {
         let status = queues.find_usable_status();
         let read_count = status.as_ref().map_or(0, |_| queues.reads.len().min(MAX_ROUND_READS));
         let reads = Vec::from_iter(queues.reads.drain(..read_count));
         let updates = std::mem::take(&mut queues.updates);
-        queues.queued_transaction_count = 0;
+        queued_transaction_count.store(0, Relaxed);
         (read_count > 0 || !updates.is_empty()).then_some((updates, status, reads)).into()
     };
     let mut mirror = LedgerMirror::default();

@@ -12,7 +12,7 @@ use dalton_client_protocol::RequestId;
 use dalton_types::{Application, AuctionId, Transaction, TransactionId};
 use dalton_validator::Validator;
 
-pub use self::queue::{AdmissionQueue, VerifiedQueue};
+pub use self::queue::{AdmissionQueue, VerifiedQueue, sum_submission_bytes};
 pub use self::verifier::Verifier;
 
 /// The bounds on the time between groups, unless one is full or holds a bid. Larger groups need

@@ -21,6 +21,16 @@ pub const MAX_GROUP_COST: usize = 512;
 /// Of one connection's turn, and of one signature that is verified alone.
 const TURN_COST: usize = 8;
 
+/// Returns the size of `submissions` by queue, as [`VerifiedQueue::get_size_bytes`] does.
+pub fn sum_submission_bytes<'a>(
+    submissions: impl IntoIterator<Item = &'a Submission>,
+) -> [usize; 2] {
+    submissions.into_iter().fold([0; 2], |mut size_bytes, submission| {
+        size_bytes[get_queue_index(submission)] += submission.get_size_bytes();
+        size_bytes
+    })
+}
+
 fn get_queue_index(submission: &Submission) -> usize {
     if submission.transaction.get_body().operation.has_priority() { BIDS } else { ORDINARY }
 }

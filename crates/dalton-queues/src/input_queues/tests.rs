@@ -101,10 +101,10 @@ fn each_round_reports_a_delayed_bid_until_it_is_admitted_or_refused() {
 #[test]
 fn a_round_reports_a_delayed_bid_that_is_not_decoded_yet() {
     let (mut queues, now) = (Queues::default(), Instant::now());
-    let wait = queues.undecoded_bids.start_wait(now - 2 * MAX_BID_DELAY);
+    queues.undecoded_since = Some(now - 2 * MAX_BID_DELAY);
     for expected in [true, false] {
         assert_eq!(is_delay_reported(&mut queues, now), expected);
-        wait.end_wait();
+        queues.undecoded_since = None;
     }
 }
 

@@ -62,19 +62,26 @@ fn create_status(ledger: &Ledger, read_at: Instant) -> NodeStatus {
 
 /// Returns the height of the status that a read would get now, unless it would wait.
 fn find_readable_height(thread: &LedgerThread) -> Option<Height> {
-    Some(thread.0.read_state(Queues::find_usable_status)?.replication.status.committed_height)
+    Some(
+        thread
+            .mailbox
+            .update_state(|queues| queues.find_usable_status())?
+            .replication
+            .status
+            .committed_height,
+    )
 }
 
 /// Publishes a status that no delay of the test makes too old.
 fn publish_ageless_state(thread: &LedgerThread, ledger: &Ledger) {
     let hour = Duration::from_secs(3600);
     thread.publish_state(ledger, create_status(ledger, Instant::now() + hour));
-    thread.0.update_state(|queues| queues.status.as_mut().unwrap().1 += hour);
+    thread.mailbox.update_state(|queues| queues.status.as_mut().unwrap().1 += hour);
 }
 
 #[test]
 fn reads_wait_for_an_announced_block_and_for_a_recent_status() {
-    let (thread, mut ledger) = (LedgerThread(Arc::default()), create_ledger());
+    let (thread, mut ledger) = (LedgerThread::new(&ThreadGroup::default()), create_ledger());
     assert_eq!(find_readable_height(&thread), None);
     publish_ageless_state(&thread, &ledger);
     assert_eq!(find_readable_height(&thread), Some(Height(0)));
@@ -86,7 +93,7 @@ fn reads_wait_for_an_announced_block_and_for_a_recent_status() {
 
     // The monotonic clock stands still while the host is suspended.
     thread
-        .0
+        .mailbox
         .update_state(|it| it.status.as_mut().unwrap().1 = SystemTime::now() - 2 * MAX_STATUS_AGE);
     assert_eq!(find_readable_height(&thread), None);
     thread.publish_state(&ledger, create_status(&ledger, Instant::now() - 2 * MAX_STATUS_AGE));
@@ -106,16 +113,16 @@ fn a_published_status_advances_its_time_and_stops_being_current() {
 #[tokio::test]
 async fn a_thread_that_falls_behind_continues_from_a_copy() {
     let (mut threads, mut ledger) = (ThreadGroup::default(), create_ledger());
-    let thread = LedgerThread(threads.create_mailbox());
+    let thread = LedgerThread::new(&threads);
     let max_update_count = MAX_QUEUED_TRANSACTIONS / TRANSACTIONS_PER_UPDATE + 1;
     for _ in 0..max_update_count + 10 {
         commit_empty_block(&mut ledger);
         publish_ageless_state(&thread, &ledger);
     }
-    assert_eq!(thread.0.read_state(|queues| queues.updates.len()), 10);
-    let mailbox = thread.0.clone();
+    assert_eq!(thread.mailbox.update_state(|queues| queues.updates.len()), 10);
+    let consumer = thread.clone();
     let run_thread = move || {
-        run_rounds(&mailbox);
+        run_rounds(&consumer);
         Ok(())
     };
     threads.spawn_thread("ledger-reads", ThreadPriority::Normal, run_thread).unwrap();
