@@ -12,6 +12,8 @@ Spinning was not tried: a spinning CPU is suspended too.
 
 ## Measurements
 
+These are from the first implementation, on release 0.5.0. They were not repeated.
+
 20 validators on 12 vCPUs, alternately. The host withheld a different number of those cores in each run.
 
 | Threads | Close spread at p99, ms (withheld cores) |

@@ -49,3 +49,9 @@ decompresses each signature's point with scalar code, and no cache can save that
 The first benchmark showed IFMA at 34 µs per signature, and one codegen unit brought it to 6. I took that for the cause of a regression, and the commit "Compile signature
 verification as one codegen unit" says that partitioning decided it. The two builds also differed in LTO: the slow one was incremental and had none, and a profile of 0.2.0 shows the
 arithmetic inlined. No gain has been shown for a release build. The small crate stays, because it lets test builds optimize this code without optimizing all of `dalton-types`.
+
+## Confirming rejections
+
+The IFMA library is an alpha release. A false rejection would void a batch on the validators that have IFMA, and on no others. So `curve25519-dalek` must agree with each one.
+Verifying the whole group again would make an invalid batch cost about four times as much. A bisection with the IFMA library instead finds one rejected signature, in at most the group's work again, and only that one is confirmed.
+If the libraries disagree on it, `curve25519-dalek` decides the group. A false acceptance is not detected. The fuzz target `ed25519` compares the two.
