@@ -27,7 +27,7 @@ pub(super) const BYTES_PER_MB: f64 = 1e6;
 pub(super) const HOST_STATES: [(&str, &[usize]); 5] =
     [("user", &[0, 1]), ("kernel", &[2, 5, 6]), ("disk", &[4]), ("idle", &[3]), ("stolen", &[7])];
 /// The validator's threads that the report lists.
-pub(super) const THREAD_NAMES: [&str; 9] = [
+pub(super) const THREAD_NAMES: [&str; 11] = [
     "network",
     "protocol",
     "verification",
@@ -37,6 +37,8 @@ pub(super) const THREAD_NAMES: [&str; 9] = [
     "storage",
     "snapshot",
     "opening",
+    "key-recovery",
+    "ledger-reads",
 ];
 
 /// Sums the numbers in `columns` of the line of `path` that starts with `prefix`.
