@@ -24,7 +24,12 @@ pub fn open_proposed_bid(file: &str) -> PyResult<String> {
     Ok(format_json(parse_json::<OperationFile>(file)?.open_bid().map_err(to_format_error)?))
 }
 
-fn convert_error(error: SealingError) -> PyErr {
+/// Forked processes would otherwise draw the same nonces.
+pub fn reseed_generator() -> PyResult<()> {
+    rand::rng().reseed().map_err(|error| PyOSError::new_err(error.to_string()))
+}
+
+pub fn convert_error(error: SealingError) -> PyErr {
     match error {
         SealingError::SecretUnavailable(_) => PyOSError::new_err(error.to_string()),
         SealingError::InvalidSealingKey(_) | SealingError::TooManySteps(_) => {
@@ -78,8 +83,7 @@ impl BidSealer {
     }
 
     fn seal_bid(&self, bid_id: u32, version: u32, plaintext: [u8; 32]) -> PyResult<Vec<u8>> {
-        // Forked processes would otherwise draw the same nonces.
-        rand::rng().reseed().map_err(|error| PyOSError::new_err(error.to_string()))?;
+        reseed_generator()?;
         Ok(self.0.seal_bid(bid_id, version, &plaintext))
     }
 

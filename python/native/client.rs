@@ -7,16 +7,19 @@ use std::time::{Duration, Instant};
 
 use dalton_client::protocol::decode_submission;
 use dalton_client::tls::ClientTls;
-use dalton_client::{CheckpointStore, ClientConfig, Endpoint, Fanout, LookupError, SubmitOptions};
-use dalton_types::{Height, PublicKey, ValidatorIndex};
+use dalton_client::{
+    CheckpointStore, ClientConfig, Endpoint, Fanout, LookupError, SubmitOptions, open_stored_bids,
+};
+use dalton_types::{AuctionId, Height, PublicKey, ValidatorIndex};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use tokio::sync::broadcast::{self, error::TryRecvError};
 use tokio::time::{sleep, timeout};
 
 use crate::account_stream::AccountStream;
+use crate::bids::convert_error;
 use crate::encoding::{format_json, parse_json};
-use crate::errors::{AccessError, NotFoundError, UnavailableError, to_format_error};
+use crate::errors::{AccessError, DaltonError, NotFoundError, UnavailableError, to_format_error};
 use crate::keys::SigningKey;
 use crate::lookups::Lookup;
 use crate::runtime::Runtime;
@@ -140,6 +143,40 @@ impl Client {
         self.wait_for_lookup(py, timeout_s, move |client| lookup.clone().fetch_answer(client))
     }
 
+    /// Returns each bid with its decrypted `steps`.
+    fn list_own_bids(
+        &self,
+        py: Python,
+        key: &SigningKey,
+        auction_id: [u8; 32],
+        timeout_s: f64,
+    ) -> PyResult<String> {
+        let (auction_id, bidder) = (AuctionId(auction_id), key.0.account);
+        let (auction, bids) = self.wait_for_lookup(py, timeout_s, move |client| async move {
+            client.get_block_at(client.get_cluster_time().await?).await?;
+            let (auction, bids) = client.get_auction_with_stored_bids(auction_id, bidder).await?;
+            Ok((auction.value.ok_or(LookupError::UnknownAuction(auction_id))?, bids))
+        })?;
+        let chain_id = self.0.client.get_context().chain_id;
+        let contents = py.detach(|| open_stored_bids(&key.0, chain_id, &auction, &bids));
+        Ok(format_json(Vec::from_iter(bids.iter().zip(contents.map_err(convert_error)?))))
+    }
+
+    fn list_skipped_ladders(
+        &self,
+        py: Python,
+        encoding: &[u8],
+        certificate: &str,
+        timeout_s: f64,
+    ) -> PyResult<String> {
+        let transaction = decode_submission(encoding).map_err(to_format_error)?;
+        let arguments = Arc::new((transaction, parse_json(certificate)?));
+        self.wait_for_lookup(py, timeout_s, move |client| {
+            let arguments = arguments.clone();
+            async move { client.list_skipped_ladders(&arguments.0, &arguments.1).await.map(format_json) }
+        })
+    }
+
     /// Raises `FormatError` only before it has sent anything.
     fn submit_transactions(
         &self,
@@ -184,12 +221,12 @@ impl Client {
         if self.0.has_archive { "" } else { "; endpoints lists no archive" }
     }
 
-    pub fn wait_for_lookup<F: Future<Output = Result<String, LookupError>> + Send>(
+    pub fn wait_for_lookup<T: Send + 'static, F: Future<Output = Result<T, LookupError>> + Send>(
         &self,
         py: Python,
         timeout_s: f64,
         start_lookup: impl Fn(dalton_client::Client) -> F + Send + 'static,
-    ) -> PyResult<String> {
+    ) -> PyResult<T> {
         let (ClientState { client, runtime, .. }, pruning_hint) =
             (&*self.0, self.get_pruning_hint());
         let (shared_client, has_archive) = (client.clone(), self.0.has_archive);
@@ -215,6 +252,9 @@ impl Client {
             }
             Ok(Err(error @ LookupError::UnknownAccount { .. })) => {
                 Err(NotFoundError::new_err(error.to_string()))
+            }
+            Ok(Err(error @ LookupError::RulesVersionTooLow(_))) => {
+                Err(DaltonError::new_err(error.to_string()))
             }
             Ok(Err(error @ LookupError::NotRetained)) => {
                 Err(UnavailableError::new_err(format!("{error}{pruning_hint}")))

@@ -8,6 +8,7 @@ mod errors;
 mod files;
 mod fork_guard;
 mod keys;
+mod ladders;
 mod lookups;
 mod runtime;
 mod submissions;
@@ -28,6 +29,10 @@ mod _native {
     #[pymodule_export]
     use crate::keys::{
         SigningKey, create_approved_transaction, decode_transaction, format_address, parse_address,
+    };
+    #[pymodule_export]
+    use crate::ladders::{
+        check_ladder_auctions, list_step_statuses, open_proposed_ladders, seal_ladders,
     };
     #[pymodule_export]
     use crate::verifier::Verifier;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use dalton_client::approvals::BidDisclosure;
 use dalton_client::protocol::PAGE_LENGTH;
-use dalton_client::{Client, LookupError, Page};
+use dalton_client::{Client, LookupError, Page, compute_first_bid_version};
 use dalton_types::{AuctionId, Loan, LoanId, PublicKey, Timestamp};
 use serde::Deserialize;
 
@@ -29,6 +30,10 @@ pub enum Lookup {
     Auctions,
     OpenBids { auction_id: AuctionId, bidder: PublicKey },
     CurrentBids { auction_id: AuctionId, bidder: PublicKey },
+    FirstBidVersion { auction_id: AuctionId, bidder: PublicKey },
+    LadderDrafts { auction_ids: Vec<AuctionId>, bidder: PublicKey },
+    LadderDisclosures { disclosures: Vec<(AuctionId, BidDisclosure)> },
+    AuctionsWithBids { bidder: PublicKey },
     Loan { loan_id: LoanId },
     Loans { account: PublicKey },
     AuctionResult { auction_id: AuctionId },
@@ -71,6 +76,20 @@ impl Lookup {
             }
             Self::CurrentBids { auction_id, bidder } => {
                 format_json(client.list_current_bids(auction_id, bidder).await?)
+            }
+            Self::FirstBidVersion { auction_id, bidder } => {
+                let (_, bids) = client.get_auction_with_stored_bids(auction_id, bidder).await?;
+                format_json(compute_first_bid_version(&bids))
+            }
+            Self::LadderDrafts { auction_ids, bidder } => {
+                let ladders = auction_ids.into_iter().map(|id| (id, Vec::new())).collect();
+                format_json(client.prepare_ladders(bidder, ladders).await?)
+            }
+            Self::LadderDisclosures { disclosures } => {
+                format_json(client.prove_disclosures(disclosures).await?)
+            }
+            Self::AuctionsWithBids { bidder } => {
+                format_json(client.list_auctions_with_bids(bidder).await?)
             }
             Self::Loan { loan_id } => format_json(client.get_loan(loan_id).await?.value),
             Self::Loans { account } => {

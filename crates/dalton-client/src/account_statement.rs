@@ -203,7 +203,7 @@ impl Client {
     ) -> AccountHistory {
         let validators = self.0.validators.clone();
         let stream =
-            AccountStream::start(validators, account, period.start.into(), Some(period.end));
+            AccountStream::start(validators, account, period.start.into(), period.end, true);
         AccountHistory { client: self.clone(), account, unread_period: period, stream }
     }
 }
@@ -244,12 +244,8 @@ impl AccountHistory {
         if self.unread_period.is_empty() {
             return Ok(None);
         }
-        let state = &self.client.0;
-        let page =
-            timeout(state.lookup_timeout, self.stream.read_page()).await.map_err(|_| {
-                let detail = state.validators.describe_failures();
-                LookupError::TimedOut { timeout: state.lookup_timeout, detail }
-            })??;
+        let page = timeout(self.client.0.lookup_timeout, self.stream.read_page()).await;
+        let page = page.map_err(|_| self.client.create_timeout_error())??;
         self.unread_period.start = page.next.time_ms;
         Ok(Some(page.entries))
     }

@@ -46,24 +46,25 @@ impl Client {
     /// Streams the transactions and ledger events of `account` from `start` on, each once and in
     /// order. To resume, pass a page's `next` or an entry's [`StatementEntry::get_next_cursor`].
     pub fn stream_account(&self, account: PublicKey, start: StatementCursor) -> AccountStream {
-        AccountStream::start(self.0.validators.clone(), account, start, None)
+        AccountStream::start(self.0.validators.clone(), account, start, Timestamp(u64::MAX), false)
     }
 }
 
 impl AccountStream {
-    /// With an `end_ms`, it starts at the archives, whose indexes are faster for a long period.
+    /// `starts_at_archives` suits a long period, for which their indexes are faster.
     pub(crate) fn start(
         validators: Arc<Validators>,
         account: PublicKey,
         cursor: StatementCursor,
-        end_ms: Option<Timestamp>,
+        end_ms: Timestamp,
+        starts_at_archives: bool,
     ) -> Self {
         let (sender, pages) = mpsc::channel(1);
-        let end = end_ms.unwrap_or(Timestamp(u64::MAX)).into();
+        let end = end_ms.into();
         let address_probes = JoinSet::new();
         let mut follower = Follower { validators, account, cursor, end, sender, address_probes };
         let task = tokio::spawn(async move {
-            if let Err(error) = follower.follow_nodes(end_ms.is_some()).await {
+            if let Err(error) = follower.follow_nodes(starts_at_archives).await {
                 // The receiver is dropped only together with this task.
                 let _ = follower.sender.send(Err(error)).await;
             }

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use dalton_sealing::{BidSealer, SealedBid, SealingError, derive_proposal_seed};
 use dalton_types::{
     AuctionId, BidContent, BidSigner, CertificateError, ChainContext, ChainId, ConfigurationProof,
-    Digest, Domain, Height, KeySignature, MAX_VALIDATOR_COUNT, Operation, OperationProposal,
-    PublicKey, Refusal, SealedAuction, SealingKey, Signature, SignatureCheck, Signer,
-    ValidatorIndex, ValidatorMask,
+    Digest, Domain, Height, KeySignature, Ladder, MAX_VALIDATOR_COUNT, Operation,
+    OperationProposal, PublicKey, Refusal, SealedAuction, SealingKey, Signature, SignatureCheck,
+    Signer, ValidatorIndex, ValidatorMask,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::SharedConfigurations;
 use crate::files::{FileError, PRIVATE_MODE, load_json, name_file, save_json};
 use crate::protocol::{StateAnswer, StateQuery, Statement};
+use crate::{LadderContent, SharedConfigurations};
 
 pub const OPERATION_FILE_VERSION: u8 = 1;
 
@@ -28,6 +28,17 @@ pub struct OperationFile {
     pub bid_disclosure: Option<BidDisclosure>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub auction_proof: Option<AuctionProof>,
+    /// One for each ladder that has steps.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ladder_disclosures: Vec<LadderDisclosure>,
+}
+
+/// For a ladder, what [`OperationFile::bid_disclosure`] and its proof are for a single bid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LadderDisclosure {
+    pub bid_disclosure: BidDisclosure,
+    pub auction_proof: AuctionProof,
 }
 
 /// The validators' answer to [`StateQuery::SealedAuction`]. An auction never changes its sealing key.
@@ -108,8 +119,9 @@ pub enum ApprovalError {
     #[error("the files hold different proposals")]
     DifferentProposals,
     #[error(
-        "the file has no bid_disclosure that opens its sealed bid, so the amount and rate are \
-         unknown; propose it with `dalton auction bid --propose` or Python's `propose_bid`"
+        "the file has no bid_disclosure that opens its sealed bid or ladder, so the amounts and \
+         rates are unknown; propose it with `dalton auction bid --propose`, or with Python's \
+         `propose_bid` or `propose_ladders`"
     )]
     UndisclosedBid,
     #[error(
@@ -137,6 +149,7 @@ impl OperationFile {
             approvals: Vec::new(),
             bid_disclosure: None,
             auction_proof: None,
+            ladder_disclosures: Vec::new(),
         }
     }
 
@@ -183,19 +196,56 @@ impl OperationFile {
         self.bid_disclosure.and_then(open_payload).map(Some).ok_or(ApprovalError::UndisclosedBid)
     }
 
-    /// Fails for a sealed bid unless the ledger will open it to the result of [`Self::open_bid`].
-    /// No other operation needs `trusted`.
-    pub fn verify_bid(&self, trusted: Option<&SharedConfigurations>) -> Result<(), ApprovalError> {
-        let (Some(_), Some(disclosure), &Operation::Bid { auction_id, .. }) =
-            (self.open_bid()?, self.bid_disclosure, &self.proposal.operation)
-        else {
-            return Ok(());
+    /// Returns the content of each ladder, or none for any other operation.
+    pub fn open_ladders(&self) -> Result<Vec<LadderContent>, ApprovalError> {
+        let OperationProposal { chain_id, account, ref operation, .. } = self.proposal;
+        let open_ladder = |ladder @ &Ladder { auction_id, version, ref payload }: &Ladder| {
+            let steps = match payload.is_empty() {
+                true => Vec::new(),
+                false => (self.find_ladder_disclosure(auction_id)?.bid_disclosure)
+                    .create_sealer(account, chain_id, auction_id)
+                    .ok()?
+                    .open_steps(ladder.into())?,
+            };
+            Some(LadderContent { auction_id, version, steps })
         };
+        Option::from_iter(operation.iter_ladders().map(open_ladder))
+            .ok_or(ApprovalError::UndisclosedBid)
+    }
+
+    fn find_ladder_disclosure(&self, auction_id: AuctionId) -> Option<&LadderDisclosure> {
+        self.ladder_disclosures.iter().find(|it| it.auction_proof.auction.summary.id == auction_id)
+    }
+
+    /// Fails for a sealed bid or for ladders unless the ledger will open them to the results of
+    /// [`Self::open_bid`] and [`Self::open_ladders`]. No other operation needs `trusted`.
+    pub fn verify_bid(&self, trusted: Option<&SharedConfigurations>) -> Result<(), ApprovalError> {
+        if let (Some(_), Some(disclosure), &Operation::Bid { auction_id, .. }) =
+            (self.open_bid()?, self.bid_disclosure, &self.proposal.operation)
+        {
+            let proof =
+                self.auction_proof.as_ref().filter(|it| it.auction.summary.id == auction_id);
+            return self.verify_sealing_key(disclosure, proof, trusted);
+        }
+        for ladder in self.open_ladders()?.iter().filter(|ladder| !ladder.steps.is_empty()) {
+            let LadderDisclosure { bid_disclosure, auction_proof } = self
+                .find_ladder_disclosure(ladder.auction_id)
+                .ok_or(ApprovalError::UndisclosedBid)?;
+            self.verify_sealing_key(*bid_disclosure, Some(auction_proof), trusted)?;
+        }
+        Ok(())
+    }
+
+    fn verify_sealing_key(
+        &self,
+        disclosure: BidDisclosure,
+        proof: Option<&AuctionProof>,
+        trusted: Option<&SharedConfigurations>,
+    ) -> Result<(), ApprovalError> {
         let trusted = trusted.ok_or(ApprovalError::MissingVerifier)?;
         if trusted.get_latest().chain_id != self.proposal.chain_id {
             return Err(ApprovalError::WrongChain);
         }
-        let proof = self.auction_proof.as_ref().filter(|it| it.auction.summary.id == auction_id);
         let proof = proof.ok_or(ApprovalError::UnprovenAuction)?;
         proof.verify(trusted)?;
         let sealing_key = proof.auction.sealing_key;

@@ -7,6 +7,7 @@ use dalton_types::{
     AuctionId, BidContent, BidSigner, ChainId, CutoffHold, Height, Loan, LoanId, OpenBid,
     Operation, PublicKey, RulesVersion, SealedAuction,
 };
+use futures_util::future::join_all;
 use tokio::time::Instant;
 
 use crate::approvals::{AuctionProof, BidDisclosure, StatementSignature};
@@ -21,6 +22,9 @@ pub const SAFE_LEAD: Duration = Duration::from_millis(250);
 
 /// How long an [`AuctionProof`] that is sufficient waits for the other validators' signatures.
 const SPARE_SIGNATURE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A validator allows 64 unanswered queries per connection, which other lookups share.
+const MAX_CONCURRENT_QUERIES: usize = 48;
 
 /// A bid before it is sealed. It replaces the bidder's bid with this `bid_id` and a lower `version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -216,7 +220,7 @@ impl Client {
         self.query_auctions(StateQuery::SealedAuctions { after }).await
     }
 
-    /// Returns the id and version of all of the bidder's bids, or none if the auction is not open.
+    /// Returns the id and version of all of the bidder's single bids, or none if the auction is not open.
     pub async fn list_open_bids(
         &self,
         auction_id: AuctionId,
@@ -236,29 +240,14 @@ impl Client {
         auction_id: AuctionId,
         bidder: PublicKey,
     ) -> Result<(StateAtHeight<SealedAuction>, Vec<OpenBid>), LookupError> {
-        self.retry_state_lookup(|| async {
-            let validators = self.get_validators();
-            let height = *validators.find_recent_heights().await?.end();
-            let look_up_answer = async |query| match validators
-                .look_up_signed_statement(Query::State { query, height })
-                .await?
-            {
-                Ok(Statement::State { answer, .. }) => Some(Ok(answer)),
-                result => result.err().map(Err),
-            };
-            match tokio::join!(
-                look_up_answer(StateQuery::SealedAuction(auction_id)),
-                look_up_answer(StateQuery::OpenBids { auction_id, bidder })
-            ) {
-                (_, Some(Err(error))) => Some(Err(error)),
-                (
-                    Some(Ok(StateAnswer::SealedAuctions(items))),
-                    Some(Ok(StateAnswer::OpenBids(bids))),
-                ) => Some(Ok((Page { height, items }.into_state(), bids))),
-                _ => None,
-            }
-        })
-        .await
+        let queries =
+            [StateQuery::SealedAuction(auction_id), StateQuery::OpenBids { auction_id, bidder }];
+        let (height, answers) = self.query_states(&queries).await?;
+        let [StateAnswer::SealedAuctions(auctions), StateAnswer::OpenBids(bids)] = &answers[..]
+        else {
+            unreachable!("an honest validator has signed each answer");
+        };
+        Ok((StateAtHeight { height, value: auctions.first().copied() }, bids.clone()))
     }
 
     /// As [`Self::list_open_bids`], but first waits for a block that closes after this call, so that
@@ -327,6 +316,33 @@ impl Client {
         self.query_state(query, |answer| match answer {
             StateAnswer::Loans(loans) => Some(loans),
             _ => None,
+        })
+        .await
+    }
+
+    /// Returns the answers to `queries` at one height, in their order.
+    pub(crate) async fn query_states(
+        &self,
+        queries: &[StateQuery],
+    ) -> Result<(Height, Vec<StateAnswer>), LookupError> {
+        self.retry_state_lookup(|| async {
+            let validators = self.get_validators();
+            let height = *validators.find_recent_heights().await?.end();
+            let mut answers = Vec::new();
+            for chunk in queries.chunks(MAX_CONCURRENT_QUERIES) {
+                let look_up_statement =
+                    |&query| validators.look_up_signed_statement(Query::State { query, height });
+                let mut attempts = join_all(chunk.iter().map(look_up_statement)).await;
+                // An error is final, even if another query needs a further attempt.
+                attempts.sort_by_key(|attempt| !matches!(attempt, Some(Err(_))));
+                for attempt in attempts {
+                    match attempt? {
+                        Ok(Statement::State { answer, .. }) => answers.push(answer),
+                        result => return result.err().map(Err),
+                    }
+                }
+            }
+            Some(Ok((height, answers)))
         })
         .await
     }

@@ -415,9 +415,12 @@ impl Client {
                 attempt_count += 1;
             }
         };
-        timeout(self.0.lookup_timeout, attempts).await.unwrap_or_else(|_| {
-            let detail = self.0.validators.describe_failures();
-            Err(LookupError::TimedOut { timeout: self.0.lookup_timeout, detail })
-        })
+        let result = timeout(self.0.lookup_timeout, attempts).await;
+        result.unwrap_or_else(|_| Err(self.create_timeout_error()))
+    }
+
+    pub(crate) fn create_timeout_error(&self) -> LookupError {
+        let detail = self.0.validators.describe_failures();
+        LookupError::TimedOut { timeout: self.0.lookup_timeout, detail }
     }
 }

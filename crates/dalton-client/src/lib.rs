@@ -30,6 +30,7 @@ mod history;
 mod http;
 mod http_answer;
 mod keys;
+mod ladders;
 mod link;
 mod lookup;
 mod misdirection;
@@ -43,6 +44,7 @@ mod resolver;
 mod scan;
 mod stale_connection;
 mod stalls;
+mod stored_bids;
 mod stream;
 pub mod tls;
 mod tls_verifier;
@@ -64,10 +66,15 @@ pub use data_stream::{DataStream, DataStreamError};
 pub use endpoint::{Endpoint, InvalidAddress};
 pub use event_stream::{EventBlock, EventStream};
 pub use keys::{KeyError, find_pkcs11_uri, load_signer};
+pub use ladders::{
+    LadderContent, LadderDraft, LadderError, check_ladder_auctions, seal_ladders,
+    seal_proposed_ladders,
+};
 pub use node_connection::NodeConnection;
 pub use outcome::*;
 pub use probe::{probe_endpoint, probe_rules_version};
 pub use protocol::submitter::{Fanout, SubmitterStatistics};
+pub use stored_bids::{compute_first_bid_version, compute_ladder_version, open_stored_bids};
 pub use stream::BlockStream;
 
 /// Compiles the example in the manual.

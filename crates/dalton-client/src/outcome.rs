@@ -129,6 +129,8 @@ pub enum LookupError {
     /// The history has no entry and no balance of the account, which a mistyped id gives too.
     #[error("the validators do not tell whether account {account} is registered: {detail}")]
     UnconfirmedAccount { account: dalton_types::PublicKey, detail: String },
+    #[error("{0} need rules version 6, to which the chain has not switched yet")]
+    RulesVersionTooLow(&'static str),
     #[error("auction {0} is neither settled nor voided yet")]
     UnfinishedAuction(AuctionId),
     #[error("no endpoint leads to a voting validator ({detail})")]

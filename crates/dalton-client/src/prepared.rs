@@ -42,7 +42,7 @@ pub enum PreparedFileError {
     WrongSender { found: PublicKey, expected: PublicKey },
     #[error("transactions[{0}] was prepared with another key")]
     WrongSigner(usize),
-    #[error("transactions[{0}] is neither a bid nor a withdrawal")]
+    #[error("transactions[{0}] is neither a bid nor a withdrawal nor ladders")]
     UnexpectedOperation(usize),
     #[error("transactions[{0}] has a nonzero expiry_ms, so it was not prepared")]
     UnexpectedExpiry(usize),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use dalton_client::tls::ClientTls;
 use dalton_client::{CheckpointStore, Client, ClientConfig, Endpoint, files};
-use dalton_types::{ChainContext, Genesis, PublicKey, Timestamp, ValidatorIndex};
+use dalton_types::{AccountSigner, ChainContext, Genesis, PublicKey, Timestamp, ValidatorIndex};
 
 use crate::format::format_time;
 use crate::input::parse_public_key;
@@ -87,23 +87,24 @@ pub struct ReaderArguments {
 }
 
 impl ReaderArguments {
-    /// `subject` is the account that the command is about.
+    /// `subject` is the account that the command is about. Returns the reader, if there is one.
     pub fn authenticate_client(
         &self,
         client: &Client,
         subject: Option<&NamedAccount>,
-    ) -> Result<()> {
+    ) -> Result<Option<AccountSigner>> {
         let read_variable = |name| std::env::var(name).ok().filter(|it| !it.is_empty());
         let subject_file =
             subject.and_then(|it| it.key_file.clone()).filter(|_| self.key.is_none());
         let default_account = read_variable("DALTON_ACCOUNT").filter(|_| subject_file.is_none());
         let default_account = default_account.as_deref().map(parse_public_key).transpose()?;
         let default_file = read_variable("DALTON_KEY").map(PathBuf::from);
-        if let Some(path) = self.key.clone().or(subject_file).or(default_file) {
-            let reader = dalton_client::load_signer(&path, self.account.or(default_account))?;
-            client.set_default_reader(Arc::new(reader));
-        }
-        Ok(())
+        let Some(path) = self.key.clone().or(subject_file).or(default_file) else {
+            return Ok(None);
+        };
+        let reader = dalton_client::load_signer(&path, self.account.or(default_account))?;
+        client.set_default_reader(Arc::new(reader.clone()));
+        Ok(Some(reader))
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use dalton_client::approvals::{AuctionProof, BidDisclosure, OperationFile};
+use dalton_client::approvals::{AuctionProof, BidDisclosure, LadderDisclosure, OperationFile};
 use dalton_client::files::{self, CertificateFile};
 use dalton_client::load_signer;
 use dalton_client::{
@@ -14,14 +14,16 @@ use dalton_client::{
 };
 use dalton_types::{
     AccountSigner, AuctionId, AuthorityError, DEFAULT_EXPIRY_MS, MAX_PROPOSAL_LIFETIME_MS,
-    Operation, OperationProposal, PublicKey, Refusal, Signer, Timestamp, Transaction,
-    TransactionCertificate, TransactionId, ValidatorIndex,
+    Operation, OperationProposal, PublicKey, Refusal, Signer, SkippedLadder, Timestamp,
+    Transaction, TransactionCertificate, TransactionId, ValidatorIndex,
 };
 use serde_json::json;
 use tokio::task::JoinSet;
 
 use crate::connection::ConnectionArguments;
-use crate::format::{describe_certificate, describe_proposal, format_path, format_time};
+use crate::format::{
+    describe_certificate, describe_proposal, format_path, format_skipped_ladder, format_time,
+};
 use crate::input::parse_public_key;
 use crate::input::time::parse_timeout;
 use crate::output::{ExitStatus, Output, Report, format_field, record_submission};
@@ -68,6 +70,7 @@ pub struct Session {
     /// For the files of `--propose`.
     pub bid_disclosure: Option<BidDisclosure>,
     pub auction_proof: Option<AuctionProof>,
+    pub ladder_disclosures: Vec<LadderDisclosure>,
     /// See [`Self::sign_in_advance`].
     signed_transactions: Vec<Transaction>,
     arguments: SubmissionArguments,
@@ -130,6 +133,26 @@ impl Submission {
         }
     }
 
+    /// Acts as [`Self::create_report`], and then looks up which of several ladders had no effect.
+    pub async fn create_full_report(self, client: &Client, interrupts: &mut Interrupts) -> Report {
+        let applied_ladders = match &self {
+            Self::Sent { transaction, .. } if transaction.get_body().operation.has_ladders() => {
+                self.get_certificate().map(|certificate| (transaction.clone(), certificate.clone()))
+            }
+            _ => None,
+        };
+        let mut report = self.create_report(client);
+        if let Some((transaction, certificate)) = applied_ladders {
+            let lookup = client.list_skipped_ladders(&transaction, &certificate);
+            match interrupts.run_until_signal(lookup).await {
+                Some(Ok(skipped)) => add_skipped_ladders(&mut report, &skipped),
+                Some(Err(error)) => add_unknown_skips(&mut report, &error.to_string()),
+                None => add_unknown_skips(&mut report, "the command was interrupted"),
+            }
+        }
+        report
+    }
+
     pub fn get_certificate(&self) -> Option<&TransactionCertificate> {
         match self {
             Self::Sent { result: Some(Ok(Outcome::Committed(certificate))), .. } => {
@@ -171,6 +194,7 @@ impl SubmissionArguments {
             assumed_time_ms: None,
             bid_disclosure: None,
             auction_proof: None,
+            ladder_disclosures: Vec::new(),
             signed_transactions: Vec::new(),
             arguments: self,
             output,
@@ -223,7 +247,7 @@ impl Session {
 
     pub async fn submit_operation(&mut self, operation: Operation) -> Result<Report> {
         let submission = self.send_operation(operation).await?;
-        Ok(submission.create_report(&self.client))
+        Ok(submission.create_full_report(&self.client, &mut self.interrupts).await)
     }
 
     /// Sends labelled operations at once. Each commits or fails by itself, so the report has a line
@@ -384,6 +408,7 @@ impl Session {
         let file = OperationFile {
             bid_disclosure: self.bid_disclosure,
             auction_proof: self.auction_proof.clone(),
+            ladder_disclosures: self.ladder_disclosures.clone(),
             ..OperationFile::new(proposal)
         };
         file.verify(self.client.get_context())?;
@@ -469,6 +494,22 @@ pub fn save_certificate(mut report: Report, file: &CertificateFile, path: &Path)
         }
     }
     report
+}
+
+fn add_skipped_ladders(report: &mut Report, skipped: &[SkippedLadder]) {
+    report.text.extend(skipped.iter().map(format_skipped_ladder));
+    report.json["skipped_ladders"] = json!(skipped);
+    if !skipped.is_empty() {
+        report.status = ExitStatus::TransactionFailed;
+    }
+}
+
+/// The status stays that of the certificate, as after a failure to save it.
+fn add_unknown_skips(report: &mut Report, cause: &str) {
+    let text = format!(
+        "UNKNOWN whether a stale or late ladder was skipped ({cause}); see `dalton auction show --bidder`"
+    );
+    report.add_field("Skipped", text, "skipped_ladders_error", cause);
 }
 
 fn report_refusal(id: TransactionId, refusal: &Refusal) -> Report {

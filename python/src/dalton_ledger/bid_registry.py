@@ -3,15 +3,23 @@
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 from .auctions import SealedAuction
-from .operations import SubmitBid
+from .operations import ReplaceLadders, SubmitBid
 from .transactions import Transaction
 
 MAX_SENT_BID_COUNT = 65_536
 MAX_AUCTION_COUNT = 4_096
 
 BidKey = tuple[bytes, bytes, int]
+
+
+class Versions(NamedTuple):
+    """The highest versions that one bidder is known to have used in one auction."""
+
+    of_any_bid: int = 0
+    of_ladder: int = 0
 
 
 def iterate_bid_keys(transactions: Iterable[Transaction]) -> Iterator[BidKey]:
@@ -31,6 +39,8 @@ class BidRegistry:
         # One element per running `place_bid` call, which may not have sent its bid yet.
         self._placements: list[BidKey] = []
         self._auctions: dict[bytes, SealedAuction] = {}
+        # By auction id and bidder, least recently used first.
+        self._versions: dict[tuple[bytes, bytes], Versions] = {}
 
     def record_auctions(self, auctions: Iterable[SealedAuction]) -> None:
         with self._lock:
@@ -44,8 +54,36 @@ class BidRegistry:
         """Its terms and sealing key never change, but its phase may be out of date."""
         return self._auctions.get(auction_id)
 
-    def record_sent(self, transactions: Iterable[Transaction]) -> None:
+    def _raise_versions(self, auction_id: bytes, bidder: bytes, versions: Versions) -> None:
+        known = self._versions.pop((auction_id, bidder), Versions())
+        self._versions[auction_id, bidder] = Versions(*map(max, known, versions))
+        if len(self._versions) > MAX_SENT_BID_COUNT:
+            del self._versions[next(iter(self._versions))]
+
+    def record_versions(self, auction_id: bytes, bidder: bytes, versions: Versions) -> None:
         with self._lock:
+            self._raise_versions(auction_id, bidder, versions)
+
+    def get_first_bid_version(self, auction_id: bytes, bidder: bytes) -> int:
+        return self._versions.get((auction_id, bidder), Versions()).of_ladder + 1
+
+    def take_ladder_version(self, auction_id: bytes, bidder: bytes, min_version: int) -> int:
+        """Returns a version above that of every bid and ladder that this client has sealed."""
+        with self._lock:
+            known = self._versions.get((auction_id, bidder), Versions())
+            version = max(min_version, known.of_any_bid + 1)
+            self._raise_versions(auction_id, bidder, Versions(version, version))
+        return version
+
+    def record_sent(self, transactions: list[Transaction]) -> None:
+        with self._lock:
+            for body in (transaction.body for transaction in transactions):
+                if isinstance(bid := body.operation, SubmitBid):
+                    self._raise_versions(bid.auction_id, body.sender, Versions(bid.version))
+                elif isinstance(body.operation, ReplaceLadders):
+                    for ladder in body.operation.ladders:
+                        versions = Versions(ladder.version, ladder.version)
+                        self._raise_versions(ladder.auction_id, body.sender, versions)
             for key in iterate_bid_keys(transactions):
                 self._sent[key] = self._sent.get(key, 0) + 1
                 if len(self._sent) > MAX_SENT_BID_COUNT:

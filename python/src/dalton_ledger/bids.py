@@ -2,15 +2,14 @@
 
 import json
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from . import _native
 from .auctions import AuctionTerms, BidContent, BidStatus, ClearingTerms, SealedAuction
-from .codec import I32, U32, U64, check_value, format_json, parse_json
+from .codec import I32, U32, U64, Bytes32, Bytes48, check_value, format_json, parse_json
 from .crypto import PrivateKey
 from .errors import FormatError
 from .operations import SubmitBid
-from .proposals import BidDisclosure
 
 # A withdrawal needs a greater version than its bid.
 MAX_BID_VERSION = 2**32 - 2
@@ -18,12 +17,15 @@ MAX_BID_VERSION = 2**32 - 2
 
 @dataclass(frozen=True, kw_only=True)
 class Bid:
-    """A `rate_ppm` of `None` is noncompetitive. A greater `version` amends the same `bid_id`."""
+    """A `rate_ppm` of `None` is noncompetitive. A greater `version` amends the same `bid_id`.
+
+    By default, `version` is 1, or the next after that of the bidder's ladder.
+    """
 
     amount_cents: U64
     rate_ppm: I32 | None
     bid_id: U32 = 0
-    version: U32 = 1
+    version: U32 | None = None
 
 
 @dataclass(frozen=True)
@@ -35,12 +37,25 @@ class OpenBid:
     is_withdrawn: bool
 
 
-def describe_violation(terms: ClearingTerms, bid: Bid, status: BidStatus) -> str:
+@dataclass(frozen=True)
+class BidDisclosure:
+    """Opens the bids that one key proposes for one account in one auction."""
+
+    sealing_key: Bytes48
+    seed: Bytes32 = field(repr=False)
+
+
+def get_version(bid: Bid, default_version: int = 1) -> int:
+    return default_version if bid.version is None else bid.version
+
+
+def describe_violation(terms: ClearingTerms, bid: Bid | BidContent, status: BidStatus) -> str:
     amount, rate = f"amount_cents {bid.amount_cents}", f"rate_ppm {bid.rate_ppm}"
     descriptions: dict[BidStatus, str] = {
         "invalid_amount": f"{amount} is not a positive multiple of {terms.lot_cents}",
         "invalid_rate_tick": f"{rate} is not a multiple of {terms.rate_tick_ppm}",
         "outside_reserve_rate": f"{rate} is outside the reserve rate of {terms.reserve_rate_ppm}",
+        "bid_count_exceeded": f"max_bids_per_bidder is {terms.max_bids_per_bidder}",
         "noncompetitive_limit_exceeded": f"{amount} exceeds what remains of the bidder's "
         f"noncompetitive limit of {terms.noncompetitive_limit_cents or 0}",
     }
@@ -59,7 +74,7 @@ def check_bids(terms: AuctionTerms, bids: Sequence[Bid]) -> None:
             continue
         if bid.bid_id in bid_ids:
             violations[index] = f"bid_id {bid.bid_id} is repeated"
-        elif bid.version > MAX_BID_VERSION:
+        elif get_version(bid) > MAX_BID_VERSION:
             violations[index] = (
                 f"version {bid.version} exceeds {MAX_BID_VERSION}, "
                 "so the bid could not be withdrawn"
@@ -86,8 +101,8 @@ def seal_bids(
     sealer = _native.BidSealer(key._key, chain_id, auction_id, auction.sealing_key)
     operations = []
     for bid in bids:
-        payload = sealer.seal_content(bid.bid_id, bid.version, bid.amount_cents, bid.rate_ppm)
-        operations.append(SubmitBid(auction_id, bid.bid_id, bid.version, payload))
+        payload = sealer.seal_content(bid.bid_id, get_version(bid), bid.amount_cents, bid.rate_ppm)
+        operations.append(SubmitBid(auction_id, bid.bid_id, get_version(bid), payload))
     return operations
 
 
@@ -100,6 +115,6 @@ def seal_proposed_bid(
     sealer, disclosure = _native.BidSealer.for_proposals(
         key._key, chain_id, auction_id, auction.sealing_key
     )
-    payload = sealer.seal_content(bid.bid_id, bid.version, bid.amount_cents, bid.rate_ppm)
-    operation = SubmitBid(auction_id, bid.bid_id, bid.version, payload)
+    payload = sealer.seal_content(bid.bid_id, get_version(bid), bid.amount_cents, bid.rate_ppm)
+    operation = SubmitBid(auction_id, bid.bid_id, get_version(bid), payload)
     return operation, parse_json(BidDisclosure, disclosure)

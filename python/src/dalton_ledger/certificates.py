@@ -1,69 +1,11 @@
 """The certificates of docs/formats.md. They prove nothing until a `Verifier` has accepted them."""
 
 from dataclasses import dataclass
-from typing import Literal
 
 from .chain import CertifiedHeader, ConfigurationProof
 from .codec import U8, U32, Bytes32, Bytes40
 from .events import LedgerEvent
-
-TransactionResult = Literal[
-    "applied",
-    "bid_in_time",
-    "bid_late",
-    "bid_before_open",
-    "stale_bid_version",
-    "unknown_auction",
-    "insufficient_funds",
-    "unknown_recipient",
-    "missing_role",
-    "account_exists",
-    "invalid_public_key",
-    "invalid_auction_times",
-    "cutoff_conflict",
-    "limit_exceeded",
-    "invalid_report",
-    "invalid_evidence",
-    "no_new_offence",
-    "stale_configuration",
-    "invalid_approvals",
-    "invalid_configuration",
-    "stale_key_generation_step",
-    "withdrawal_applied",
-    "invalid_auction_amounts",
-    "auction_term_out_of_range",
-    "unknown_bidder_list",
-    "sealing_key_unavailable",
-    "bidder_not_eligible",
-    "opening_key_rejected",
-    "unknown_loan",
-    "loan_already_repaid",
-    "invalid_repayment",
-    "invalid_confirmation",
-    "sealing_shares_in_use",
-    "missing_reserve_rate",
-    "withdrawal_before_bid",
-    "loan_in_collection",
-    "cutoff_too_near",
-    "auction_already_cancelled",
-    "controls_not_enabled",
-    "key_exists",
-    "unknown_key",
-    "invalid_threshold",
-    "transfer_limit_exceeded",
-    "proposal_already_executed",
-    "unknown_account",
-    "last_operator",
-    "account_not_frozen",
-    "recovery_pending",
-    "payment_already_applied",
-    "market_halted",
-    "market_not_halted",
-    "auction_already_created",
-    "invalid_refinancing",
-    "release_not_staged",
-    "reference_in_use",
-]
+from .results import TransactionResult as TransactionResult
 
 
 @dataclass(frozen=True)

@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial, wraps
 from pathlib import Path
@@ -18,16 +19,17 @@ from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
 from . import _native
 from .accounts import AccountProfile, MoneySupply
 from .auctions import AuctionTerms, BidderSettlement, Open, SealedAuction
-from .bid_registry import BidRegistry
-from .bids import Bid, OpenBid, seal_bids, seal_proposed_bid
+from .bid_registry import BidRegistry, Versions
+from .bids import MAX_BID_VERSION, Bid, OpenBid, get_version, seal_bids, seal_proposed_bid
 from .certificates import EventCertificate, EventProof, TransactionCertificate
 from .chain import Account, CertifiedHeader, ConfigurationProof, Genesis, UpgradeState
 from .codec import U16, U64, Bytes32, Bytes40, check_value, format_json, from_json, to_json
 from .crypto import PrivateKey
-from .errors import DaltonError, FormatError, NotFoundError, UnavailableError
-from .events import AuctionFinished, BidderSettled
+from .errors import AccessError, DaltonError, FormatError, NotFoundError, UnavailableError
+from .events import AuctionFinished, BidderSettled, SkippedLadder
 from .files import Endpoint, FilePath, load_endpoints, load_genesis
 from .history import Block, Certified
+from .ladders import Ladder, LadderDraft, OwnBid, seal_ladders
 from .loans import Loan, LoanId
 from .operations import (
     CancelAuction,
@@ -36,6 +38,7 @@ from .operations import (
     Operation,
     PostponeAuction,
     RepayLoan,
+    ReplaceLadders,
     ResumeMarket,
     Transfer,
     WithdrawBid,
@@ -45,13 +48,14 @@ from .outcomes import (
     Expired,
     Outcome,
     Pending,
+    SkippedLaddersError,
     SubmissionInterrupt,
     TransactionError,
     describe_interruption,
     is_failure,
     parse_outcomes,
 )
-from .proposals import AuctionProof, OperationFile, OperationProposal
+from .proposals import AuctionProof, LadderDisclosure, OperationFile, OperationProposal
 from .statements import AccountStream, Statement, parse_line
 from .transactions import DeferredTransaction, Transaction
 from .verifier import Verifier
@@ -280,11 +284,30 @@ class Client:
         lifetime_ms: int = MAX_PROPOSAL_LIFETIME_MS,
     ) -> OperationFile:
         """Acts as `propose_operation`. Whoever has the file can read the amount and the rate."""
+        self._native.set_default_reader(key._key)
         auction = self._find_terms(auction_id)
+        if check_value(bid, Bid).version is None:
+            self._fetch_ladder_version(auction_id, key.account)
+        (bid,) = self._assign_versions(auction_id, key.account, [bid])
         operation, disclosure = seal_proposed_bid(key, self.verifier.chain_id, auction, bid)
         file = self.propose_operation(key.account, operation, lifetime_ms=lifetime_ms)
         proof = self._fetch_value(AuctionProof, "auction_proof", auction_id=format_key(auction_id))
         return replace(file, bid_disclosure=disclosure, auction_proof=proof)
+
+    @share_deadline
+    def propose_ladders(
+        self,
+        key: PrivateKey,
+        ladders: Iterable[Ladder | LadderDraft],
+        *,
+        lifetime_ms: int = MAX_PROPOSAL_LIFETIME_MS,
+    ) -> OperationFile:
+        """Acts as `propose_operation`. Whoever has the file can read the steps."""
+        drafts, chain_id = self._complete_drafts(key, ladders), self.verifier.chain_id
+        operation, disclosures = seal_ladders(key, chain_id, drafts, is_proposal=True)
+        file = self.propose_operation(key.account, operation, lifetime_ms=lifetime_ms)
+        proven = self._fetch_list(LadderDisclosure, "ladder_disclosures", disclosures=disclosures)
+        return replace(file, ladder_disclosures=tuple(proven))
 
     @share_deadline
     def execute_proposal(self, file: OperationFile, *other_files: OperationFile) -> Committed:
@@ -295,7 +318,12 @@ class Client:
         """
         files = format_json((file, *other_files), tuple[OperationFile, ...])
         encoding = _native.create_approved_transaction(files, self._estimate_time_ms())
-        return self.execute_transaction(Transaction.from_bytes(encoding))
+        outcome = self.execute_transaction(transaction := Transaction.from_bytes(encoding))
+        if isinstance(transaction.body.operation, ReplaceLadders):
+            # Whoever submits a proposal needs no key of its account.
+            with suppress(AccessError):
+                self._check_ladders_applied(transaction, outcome)
+        return outcome
 
     def send_transfer(
         self, key: PrivateKey, recipient: bytes, *, amount_cents: int, memo: bytes = b""
@@ -349,27 +377,112 @@ class Client:
         those 115 s start, when it is first submitted or one of its fields is read.
         """
         self._native.set_default_reader(key._key)
-        chain_id, process_id = self.verifier.chain_id, os.getpid()
-        operations = seal_bids(key, chain_id, self._find_terms(auction_id), list(bids))
-        if send_at_ms is not None:
-            expiry_ms = send_at_ms + BID_LIFETIME_MS
-            return [Transaction.sign(key, chain_id, bid, expiry_ms) for bid in operations]
-
-        def sign_bid(bid: Operation) -> Transaction:
-            if os.getpid() != process_id:
-                raise DaltonError("the unsigned bid belongs to the parent process; pass send_at_ms")
-            return Transaction.sign(key, chain_id, bid, self._estimate_time_ms() + BID_LIFETIME_MS)
-
-        # Signing then needs no lookup.
-        self._estimate_time_ms()
-        return [DeferredTransaction(partial(sign_bid, bid)) for bid in operations]
+        auction, chain_id = self._find_terms(auction_id), self.verifier.chain_id
+        bids = self._assign_versions(auction_id, key.account, bids)
+        operations = seal_bids(key, chain_id, auction, bids)
+        version = max((operation.version for operation in operations), default=0)
+        self._bids.record_versions(auction_id, key.account, Versions(version))
+        return self._sign_bids(key, operations, send_at_ms)
 
     @share_deadline
     def place_bid(self, key: PrivateKey, auction_id: bytes, bid: Bid) -> Committed:
         """Places or amends a sealed bid, and raises `TransactionError` unless it is in time."""
         check_value(auction_id, Bytes32)
         with self._bids.track_placement(auction_id, key.account, bid.bid_id):
+            first_version = self._bids.get_first_bid_version(auction_id, key.account)
+            try:
+                return self.execute_transaction(*self.seal_bids(key, auction_id, [bid]))
+            except TransactionError as error:
+                result = error.outcome.result if isinstance(error.outcome, Committed) else None
+                # Another client's ladder may have used the default version.
+                if (
+                    result != "stale_bid_version"
+                    or bid.version is not None
+                    or self._fetch_ladder_version(auction_id, key.account) < first_version
+                ):
+                    raise
             return self.execute_transaction(*self.seal_bids(key, auction_id, [bid]))
+
+    @share_deadline
+    def prepare_ladders(self, key: PrivateKey, ladders: Iterable[Ladder]) -> list[LadderDraft]:
+        """Fetches the terms and the next versions, so that sealing the drafts makes no lookup.
+
+        It waits for a new block. A draft does not know what other clients send afterwards.
+        """
+        self._native.set_default_reader(key._key)
+        ladders = check_value(list(ladders), tuple[Ladder, ...])
+        _native.check_ladder_auctions([ladder.auction_id for ladder in ladders])
+        auction_ids = [ladder.auction_id.hex() for ladder in ladders]
+        drafts = self._fetch_list(
+            LadderDraft, "ladder_drafts", auction_ids=auction_ids, bidder=format_key(key.account)
+        )
+        self._bids.record_auctions(draft.auction for draft in drafts)
+        for index, (ladder, draft) in enumerate(zip(ladders, drafts, strict=True)):
+            version = draft.version if ladder.version is None else ladder.version
+            if not draft.version <= version <= max(MAX_BID_VERSION, draft.version):
+                raise FormatError(
+                    f"ladders[{index}]: version is {version}, expected {draft.version} to "
+                    f"{MAX_BID_VERSION}, so that it replaces all bids and can be replaced"
+                )
+            drafts[index] = replace(draft, version=version, steps=tuple(ladder.steps))
+        return drafts
+
+    @share_deadline
+    def seal_ladders(
+        self,
+        key: PrivateKey,
+        ladders: Iterable[Ladder | LadderDraft],
+        *,
+        send_at_ms: int | None = None,
+    ) -> Transaction:
+        """Returns the one transaction of `replace_ladders`, which is signed as in `seal_bids`.
+
+        It raises `FormatError` if a step breaks the terms, or if no transaction can hold them all.
+        """
+        drafts = self._complete_drafts(key, ladders)
+        operation, _ = seal_ladders(key, self.verifier.chain_id, drafts)
+        return self._sign_bids(key, [operation], send_at_ms)[0]
+
+    @share_deadline
+    def replace_ladders(
+        self, key: PrivateKey, ladders: Iterable[Ladder | LadderDraft]
+    ) -> Committed:
+        """Replaces all of the account's bids in up to 16 auctions, or raises `TransactionError`.
+
+        Its subclass `SkippedLaddersError` means that only some ladders had an effect.
+        """
+        transaction = self.seal_ladders(key, ladders)
+        return self._check_ladders_applied(transaction, self.execute_transaction(transaction))
+
+    @share_deadline
+    def withdraw_all_bids(
+        self, key: PrivateKey, auction_ids: Iterable[bytes] | None = None
+    ) -> Committed:
+        """Sends empty ladders, by default to every open auction in which the account has a bid.
+
+        If there is none, it raises `NotFoundError`.
+        """
+        self._native.set_default_reader(key._key)
+        if auction_ids is None:
+            if not (ids := self._run_lookup("auctions_with_bids", bidder=format_key(key.account))):
+                raise NotFoundError("the account has no bid in an open auction")
+            auction_ids = map(bytes.fromhex, ids)
+        return self.replace_ladders(key, [Ladder(auction_id, ()) for auction_id in auction_ids])
+
+    def list_skipped_ladders(
+        self, transaction: Transaction, outcome: Committed
+    ) -> list[SkippedLadder]:
+        """Returns the stale ladders and the late withdrawals of a successful transaction."""
+        certificate, timeout_s = format_json(outcome.certificate), self._compute_remaining_s()
+        answer = self._native.list_skipped_ladders(transaction.encoding, certificate, timeout_s)
+        return [from_json(SkippedLadder, item) for item in json.loads(answer)]
+
+    def list_own_bids(self, key: PrivateKey, auction_id: bytes) -> list[OwnBid]:
+        """Returns the account's ladder and single bids in an open auction, decrypted locally."""
+        self._native.set_default_reader(key._key)
+        auction_id, timeout_s = check_value(auction_id, Bytes32), self._compute_remaining_s()
+        answer = json.loads(self._native.list_own_bids(key._key, auction_id, timeout_s))
+        return [from_json(OwnBid, bid | {"steps": steps}) for bid, steps in answer]
 
     @share_deadline
     def withdraw_bid(self, key: PrivateKey, auction_id: bytes, bid_id: int) -> Committed:
@@ -436,7 +549,7 @@ class Client:
         return auctions
 
     def list_open_bids(self, auction_id: bytes, bidder: bytes) -> list[OpenBid]:
-        """Returns the ids and versions of the bids of `bidder`, if the auction is open."""
+        """Returns the ids and versions of the single bids of `bidder`, if the auction is open."""
         return self._fetch_bids("open_bids", auction_id, bidder)
 
     def get_loan(self, loan_id: LoanId) -> Loan | None:
@@ -536,6 +649,63 @@ class Client:
         if auction := known or self._fetch_auction("current_auction", auction_id):
             return auction
         raise NotFoundError(f"the ledger holds no sealed auction {auction_id.hex()}")
+
+    def _sign_bids(
+        self, key: PrivateKey, operations: Iterable[Operation], send_at_ms: int | None
+    ) -> list[Transaction]:
+        chain_id, process_id = self.verifier.chain_id, os.getpid()
+        if send_at_ms is not None:
+            expiry_ms = send_at_ms + BID_LIFETIME_MS
+            return [Transaction.sign(key, chain_id, bid, expiry_ms) for bid in operations]
+
+        def sign_bid(bid: Operation) -> Transaction:
+            if os.getpid() != process_id:
+                raise DaltonError("the unsigned bid belongs to the parent process; pass send_at_ms")
+            return Transaction.sign(key, chain_id, bid, self._estimate_time_ms() + BID_LIFETIME_MS)
+
+        # Signing then needs no lookup.
+        self._estimate_time_ms()
+        return [DeferredTransaction(partial(sign_bid, bid)) for bid in operations]
+
+    def _check_ladders_applied(self, transaction: Transaction, outcome: Committed) -> Committed:
+        try:
+            skipped = self.list_skipped_ladders(transaction, outcome)
+        except BaseException as error:
+            error.add_note(
+                f"transaction {outcome.id.hex()} is {outcome}, and may have skipped a ladder"
+            )
+            raise
+        if skipped:
+            raise SkippedLaddersError(transaction, outcome, skipped)
+        return outcome
+
+    def _assign_versions(self, auction_id: bytes, bidder: bytes, bids: Iterable[Bid]) -> list[Bid]:
+        """Leaves an element of another type for `check_bids` to name."""
+        first_version = self._bids.get_first_bid_version(auction_id, bidder)
+        return [
+            replace(bid, version=get_version(bid, first_version)) if type(bid) is Bid else bid
+            for bid in bids
+        ]
+
+    def _fetch_ladder_version(self, auction_id: bytes, bidder: bytes) -> int:
+        arguments = {"auction_id": format_key(auction_id), "bidder": format_key(bidder)}
+        version = int(self._run_lookup("first_bid_version", **arguments)) - 1
+        self._bids.record_versions(auction_id, bidder, Versions(version, version))
+        return version
+
+    def _complete_drafts(
+        self, key: PrivateKey, ladders: Iterable[Ladder | LadderDraft]
+    ) -> list[LadderDraft]:
+        self._native.set_default_reader(key._key)
+        ladders = list(ladders)
+        others = [ladder for ladder in ladders if not isinstance(ladder, LadderDraft)]
+        prepared = iter(self.prepare_ladders(key, others) if others else ())
+        drafts = [it if isinstance(it, LadderDraft) else next(prepared) for it in ladders]
+        take_version = self._bids.take_ladder_version
+        return [
+            replace(it, version=take_version(it.auction.summary.id, key.account, it.version))
+            for it in check_value(drafts, tuple[LadderDraft, ...])
+        ]
 
     def _check_bid_exists(self, auction_id: bytes, bidder: bytes, bid_id: int) -> None:
         for kind in "open_bids", "current_bids":

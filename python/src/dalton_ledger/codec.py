@@ -7,7 +7,7 @@ import dataclasses
 import json
 import reprlib
 import types
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from functools import cache
 from typing import (
     Annotated,
@@ -130,7 +130,7 @@ def get_codec(annotation: Any) -> Codec:
         return Codec(*arguments[1])
     if origin is Literal:
         return create_scalar_codec(type(arguments[0]), arguments)
-    if origin is tuple:
+    if origin in (tuple, Sequence):
         return create_sequence_codec(get_codec(arguments[0]))
     if origin in (Union, types.UnionType):
         if arguments[-1] is types.NoneType:

@@ -6,6 +6,7 @@ from typing import ClassVar
 from .auctions import BidderSettlement, SealedAuction
 from .codec import U16, U32, U64, Bytes32, Bytes40
 from .loans import Loan
+from .results import TransactionResult
 
 
 @dataclass(frozen=True)
@@ -91,9 +92,10 @@ class BidsRevoked:
 
 @dataclass(frozen=True)
 class SkippedLadder:
+    """`cause` is the result of a transaction with only this ladder."""
+
     auction_id: Bytes32
-    cause: str
-    """The result of a transaction with only this ladder."""
+    cause: TransactionResult
 
 
 @dataclass(frozen=True)

@@ -85,6 +85,40 @@ class WithdrawBid:
 
 
 @dataclass(frozen=True)
+class SealedLadder:
+    """An empty `payload` withdraws all bids."""
+
+    auction_id: Bytes32
+    version: U32
+    payload: bytes
+
+
+@dataclass(frozen=True)
+class ReplaceLadders:
+    """`salt_seed` must be random. Use `Client.seal_ladders`."""
+
+    KIND: ClassVar = "replace_ladders"
+    salt_seed: Bytes32
+    ladders: tuple[SealedLadder, ...]
+
+
+@dataclass(frozen=True)
+class LadderLeaf:
+    ladder: SealedLadder
+    salt: Bytes32
+    index: U8
+    path: tuple[Bytes32, ...]
+
+
+@dataclass(frozen=True)
+class LadderExcerpt:
+    """What an auctioneer reads of a `ReplaceLadders`. It cannot be submitted."""
+
+    KIND: ClassVar = "ladder_excerpt"
+    leaves: tuple[LadderLeaf, ...]
+
+
+@dataclass(frozen=True)
 class CreditLimit:
     bidder: Bytes32
     limit_cents: U64
@@ -191,6 +225,8 @@ Operation = (
     | CancelAuction
     | PostponeAuction
     | WithdrawBid
+    | ReplaceLadders
+    | LadderExcerpt
     | SetCreditLimits
     | RepayLoan
     | AddKey

@@ -8,6 +8,7 @@ from .certificates import InclusionProof, TransactionCertificate, TransactionRes
 from .chain import CertifiedHeader, ConfigurationProof
 from .codec import from_json
 from .errors import DaltonError
+from .events import SkippedLadder
 from .transactions import Transaction
 
 
@@ -112,6 +113,20 @@ class TransactionError(DaltonError):
 
     def __str__(self) -> str:
         return f"transaction {self.transaction.id.hex()}: {self.outcome}"
+
+
+class SkippedLaddersError(TransactionError):
+    """The transaction has applied all of its ladders but those in `skipped`."""
+
+    def __init__(
+        self, transaction: Transaction, outcome: Committed, skipped: list[SkippedLadder]
+    ) -> None:
+        super().__init__(transaction, outcome)
+        self.args, self.skipped = (transaction, outcome, skipped), skipped
+
+    def __str__(self) -> str:
+        causes = ", ".join(f"{it.auction_id.hex()} ({it.cause})" for it in self.skipped)
+        return f"{super().__str__()}, but it has skipped the ladders of the auctions {causes}"
 
 
 class SubmissionInterrupt(KeyboardInterrupt):

@@ -1,11 +1,12 @@
 """Operations that an account's owners approve one by one, over up to a day."""
 
 import json
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Self
 
 from . import _native
 from .auctions import BidContent, SealedAuction
+from .bids import BidDisclosure as BidDisclosure
 from .chain import ConfigurationProof
 from .codec import (
     U8,
@@ -13,7 +14,6 @@ from .codec import (
     U64,
     Bytes16,
     Bytes32,
-    Bytes48,
     Bytes64,
     format_json,
     from_json,
@@ -21,6 +21,7 @@ from .codec import (
 )
 from .crypto import PrivateKey
 from .files import FilePath, load_file
+from .ladders import Ladder
 from .operations import Operation
 from .verifier import Verifier
 
@@ -41,14 +42,6 @@ class KeySignature:
 
 
 @dataclass(frozen=True)
-class BidDisclosure:
-    """Opens the bids that one key proposes for one account in one auction."""
-
-    sealing_key: Bytes48
-    seed: Bytes32 = field(repr=False)
-
-
-@dataclass(frozen=True)
 class StatementSignature:
     validator: U16
     signature: Bytes64
@@ -65,6 +58,12 @@ class AuctionProof:
 
 
 @dataclass(frozen=True)
+class LadderDisclosure:
+    bid_disclosure: BidDisclosure
+    auction_proof: AuctionProof
+
+
+@dataclass(frozen=True)
 class OperationFile:
     """A proposal and its approvals so far, as `dalton transaction approve` stores them."""
 
@@ -73,6 +72,7 @@ class OperationFile:
     version: U8 = 1
     bid_disclosure: BidDisclosure | None = None
     auction_proof: AuctionProof | None = None
+    ladder_disclosures: tuple[LadderDisclosure, ...] = ()
 
     @classmethod
     def load(cls, path: FilePath) -> Self:
@@ -86,11 +86,16 @@ class OperationFile:
         content = json.loads(_native.open_proposed_bid(format_json(self)))
         return None if content is None else from_json(BidContent, content)
 
-    def with_approval(self, key: PrivateKey, verifier: Verifier | None = None) -> Self:
-        """Needs no connection. Check `proposal` and `open_bid` first.
+    def open_ladders(self) -> list[Ladder]:
+        """Is empty for another operation. Raises `FormatError` if a ladder does not open."""
+        ladders = json.loads(_native.open_proposed_ladders(format_json(self)))
+        return [from_json(Ladder, ladder) for ladder in ladders]
 
-        A sealed bid needs `verifier`. It raises `FormatError` unless `auction_proof` shows that the
-        bid is sealed to its auction's key.
+    def with_approval(self, key: PrivateKey, verifier: Verifier | None = None) -> Self:
+        """Needs no connection. Check `proposal`, `open_bid` and `open_ladders` first.
+
+        A sealed bid or ladder needs `verifier`. It raises `FormatError` unless the file proves that
+        it is sealed to its auction's key.
         """
         native_verifier = None if verifier is None else verifier._native
         return parse_json(type(self), key._key.add_approval(format_json(self), native_verifier))

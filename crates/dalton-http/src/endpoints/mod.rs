@@ -59,6 +59,8 @@ pub fn create_routes() -> Routes {
         add_get "/v1/auctions/{auction_id}/summary" state::get_summary "Any auction's signed summary";
         add_get "/v1/auctions/{auction_id}/bids/{bidder}" state::list_open_bids
             "A bidder's bid ids and versions in an open auction, signed";
+        add_get "/v1/auctions/{auction_id}/bids/{bidder}/sealed" state::list_stored_bids
+            "The same with the bidder's ladder and the sealed payloads";
         add_get "/v1/auctions/{auction_id}/result" auctions::get_result "The certified result";
         add_get "/v1/auctions/{auction_id}/settlements/{bidder}" auctions::get_settlement
             "A bidder's certified bids and awards";

@@ -156,6 +156,13 @@ pub async fn list_open_bids(
     adapter.query_state(StateQuery::OpenBids { auction_id, bidder }, height).await
 }
 
+pub async fn list_stored_bids(
+    adapter: Arc<Adapter>,
+    BidsParameters { auction_id, bidder, height }: BidsParameters,
+) -> Result<StatementAnswer, ApiError> {
+    adapter.query_state(StateQuery::StoredBids { auction_id, bidder }, height).await
+}
+
 pub async fn get_profile(
     adapter: Arc<Adapter>,
     AccountParameters { public_key, height }: AccountParameters,

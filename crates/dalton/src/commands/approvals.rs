@@ -10,7 +10,7 @@ use dalton_client::{SharedConfigurations, SubmitOptions, load_signer};
 use dalton_types::{ChainContext, Operation};
 
 use super::update_check::check_update;
-use crate::connection::{ConnectionArguments, load_newest_checkpoint};
+use crate::connection::{ConnectionArguments, ReaderArguments, load_newest_checkpoint};
 use crate::format::{describe_proposal, format_path, format_time};
 use crate::output::{Output, Report, record_submission};
 use crate::runtime::Interrupts;
@@ -42,6 +42,8 @@ pub struct SubmitArguments {
     /// As for `validator submit`, if the operation changes the configuration
     #[arg(long)]
     force: bool,
+    #[command(flatten)]
+    reader: ReaderArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -83,6 +85,10 @@ impl SubmitArguments {
             !file.approvals.is_empty(),
             "no file holds an approval; see `dalton transaction approve`"
         );
+        if file.proposal.operation.has_ladders() {
+            let account = self.reader.account.or(Some(file.proposal.account));
+            ReaderArguments { account, ..self.reader }.authenticate_client(&client, None)?;
+        }
         if let Operation::UpdateConfiguration { update, .. } = &file.proposal.operation {
             check_update(&client, update, self.force).await?;
         }
@@ -116,6 +122,6 @@ impl SubmitArguments {
         let result = interrupts.run_until_signal(outcome).await;
         let submission =
             Submission::Sent { transaction: Box::new(transaction), certificate_path, result };
-        Ok(submission.create_report(&client))
+        Ok(submission.create_full_report(&client, &mut interrupts).await)
     }
 }

@@ -4,7 +4,7 @@ use dalton_client::approvals::{ApprovalError, OperationFile};
 use dalton_types::{AccountKey, Operation, OperatorControls, PublicKey, Scopes};
 use serde_json::json;
 
-use super::{format_amount, format_bid_content, format_operation, format_time};
+use super::{format_amount, format_bid_content, format_ladder, format_operation, format_time};
 use crate::output::{Report, format_field};
 
 pub fn format_account_key(AccountKey { public_key, scopes }: &AccountKey) -> String {
@@ -40,9 +40,14 @@ pub fn format_controls(controls: Option<OperatorControls>) -> String {
 pub fn describe_proposal(file: &OperationFile) -> Result<Report, ApprovalError> {
     let (OperationFile { proposal, approvals, .. }, content) = (file, file.open_bid()?);
     let operation = json!(proposal.operation);
+    let ladders = file.open_ladders()?;
+    let details = match ladders.is_empty() {
+        true => format_operation(&proposal.operation),
+        false => ladders.iter().map(format_ladder).collect(),
+    };
     let mut text = format_field("Sender", proposal.account.to_address())
         + &format_field("Operation", operation["kind"].as_str().unwrap_or_default())
-        + &format_operation(&proposal.operation);
+        + &details;
     if let Operation::SetCreditLimits { limits, .. } = &proposal.operation {
         for limit in limits {
             let (amount, bidder) = (format_amount(limit.limit_cents), limit.bidder.to_address());
@@ -58,6 +63,9 @@ pub fn describe_proposal(file: &OperationFile) -> Result<Report, ApprovalError> 
     let mut json = json!({ "status": "proposed", "proposal": proposal, "approvers": approvers });
     if let Some(content) = content {
         json["content"] = json!(content);
+    }
+    if !ladders.is_empty() {
+        json["ladders"] = json!(ladders);
     }
     Ok(Report::new(text, json))
 }

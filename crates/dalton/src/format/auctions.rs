@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use dalton_client::LadderContent;
 use dalton_types::{
     AuctionPhase, AuctionSummary, AuctionTerms, BidContent, BidderSettlement, CloseStatus,
-    Direction, LedgerEvent, Loan, LoanId, OutageRule, SealedAuction, Timestamp,
+    Direction, LedgerEvent, Loan, LoanId, OutageRule, SealedAuction, SkippedLadder, Timestamp,
 };
 
-use super::{format_amount, format_name, format_rate, format_signed_amount, format_time};
+use super::{
+    format_amount, format_name, format_rate, format_result, format_signed_amount, format_time,
+};
 use crate::output::format_field;
 
 pub fn format_bid_content(content: BidContent) -> String {
@@ -16,6 +19,32 @@ pub fn format_bid_content(content: BidContent) -> String {
         Some(rate_ppm) => format!("{amount} at {}", format_rate(rate_ppm)),
         None => format!("{amount}, noncompetitive"),
     }
+}
+
+pub fn format_step_total(steps: &[BidContent]) -> String {
+    let total_cents: u128 = steps.iter().map(|step| u128::from(step.amount_cents)).sum();
+    match steps.len() {
+        0 => "withdraws all bids".to_owned(),
+        1 => format!("1 step of {}", format_amount(total_cents)),
+        count => format!("{count} steps with a total of {}", format_amount(total_cents)),
+    }
+}
+
+/// Returns one line per step, with the index that the settlement has as its `bid_id`.
+pub fn format_steps(steps: &[BidContent]) -> String {
+    let format_step =
+        |(index, &step)| format_field(&format!("  Step {index}"), format_bid_content(step));
+    steps.iter().enumerate().map(format_step).collect()
+}
+
+pub fn format_ladder(LadderContent { auction_id, version, steps }: &LadderContent) -> String {
+    format_field("Auction", auction_id)
+        + &format_field("Ladder", format!("version {version}, {}", format_step_total(steps)))
+        + &format_steps(steps)
+}
+
+pub fn format_skipped_ladder(&SkippedLadder { auction_id, cause }: &SkippedLadder) -> String {
+    format_field("SKIPPED", format!("the ladder of auction {auction_id}: {}", format_result(cause)))
 }
 
 /// A withdrawal with the highest version retires its bid id.
@@ -266,9 +295,10 @@ pub fn format_event(event: &LedgerEvent) -> String {
             let bids = format!("{:?}{ladder} of {}", revocation.bid_ids, revocation.bidder);
             format_field("Auction", revocation.auction_id) + &format_field("Revoked bids", bids)
         }
-        LedgerEvent::LaddersSkipped { skipped } => (skipped.ladders.iter())
-            .map(|it| format_field("Skipped", format!("{}: {:?}", it.auction_id, it.cause)))
-            .collect(),
+        LedgerEvent::LaddersSkipped { skipped } => {
+            format_field("Transaction", skipped.transaction_id)
+                + &String::from_iter(skipped.ladders.iter().map(format_skipped_ladder))
+        }
         LedgerEvent::BondRefunded { validator, recipient, amount_cents } => {
             let amount = format_amount(*amount_cents);
             format_field("Bond refund", format!("{amount} of validator {validator} to {recipient}"))

@@ -9,9 +9,9 @@ use std::path::Path;
 
 use dalton_types::{
     Capacity, CertifiedHeader, ChainContext, ConfigurationChange, ConfigurationProof,
-    EventCertificate, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS, Operation,
-    Roles, ShareAllocation, Timestamp, Transaction, TransactionCertificate, TransactionResult,
-    ValidatorAddresses, ValidatorSet,
+    EventCertificate, Ladder, MAX_CUTOFF_NOTICE_MS, MIN_CUTOFF_NOTICE_MS, MIN_CUTOFF_SPACING_MS,
+    Operation, Roles, ShareAllocation, Timestamp, Transaction, TransactionCertificate,
+    TransactionResult, ValidatorAddresses, ValidatorSet,
 };
 use serde_json::json;
 
@@ -114,8 +114,8 @@ pub fn format_result(result: TransactionResult) -> String {
         }
         BidBeforeOpen => "the auction was not open yet; the bid does not count",
         StaleBidVersion => {
-            "this bid id exists with the same or a higher version; use a new --bid-id for a further \
-             bid, or raise --bid-version to replace that one"
+            "this bid id or the sender's ladder has the same or a higher version; use a new --bid-id \
+             for a further bid, or raise --bid-version"
         }
         UnknownAuction => "the ledger holds no auction with this id",
         InsufficientFunds => "the sender's balance, less any overdue loans, is below the amount",
@@ -360,10 +360,14 @@ pub fn format_operation(operation: &Operation) -> String {
             let bid = format!("id {bid_id}, version {version}, payload {payload}");
             format_field("Auction", auction_id) + &format_field("Bid", bid)
         }
-        Operation::ReplaceLadders { .. } | Operation::LadderExcerpt { .. } => (operation
-            .iter_ladders())
-        .map(|it| format_field("Ladder", format!("{}, version {}", it.auction_id, it.version)))
-        .collect(),
+        Operation::ReplaceLadders { .. } | Operation::LadderExcerpt { .. } => {
+            let format_sealed_ladder = |ladder: &Ladder| {
+                let state = if ladder.payload.is_empty() { "empty" } else { "sealed" };
+                let Ladder { auction_id, version, .. } = ladder;
+                format_field("Ladder", format!("auction {auction_id}, version {version}, {state}"))
+            };
+            operation.iter_ladders().map(format_sealed_ladder).collect()
+        }
         Operation::CreateAuction { terms } => format_terms(terms),
         Operation::PostponeAuction { auction_id, cutoff_ms } => {
             format_field("Auction", auction_id) + &format_field("Cutoff", format_time(*cutoff_ms))

@@ -76,7 +76,12 @@ fn states_exclusion(text: &str) -> bool {
         || EXCLUSION_CELLS.split(' ').any(|cell| joined_words == cell)
 }
 
-pub fn check_descriptions(table: &Table, unread_indexes: &[usize]) -> Result<()> {
+/// The columns at `property_indexes` are not read either, but their cells may differ.
+pub fn check_descriptions(
+    table: &Table,
+    unread_indexes: &[usize],
+    property_indexes: &[usize],
+) -> Result<()> {
     let remedy = "states a scale, but no value is scaled; write amounts in full";
     for row in &table.title_rows {
         let title = row.cells.join(" ");
@@ -97,22 +102,25 @@ pub fn check_descriptions(table: &Table, unread_indexes: &[usize]) -> Result<()>
     }
     check_equal_values(
         table,
+        &table.rows,
         unread_indexes,
         "ccy currency devise währung",
         "the ledger has one currency",
     )?;
-    unread_indexes.iter().try_for_each(|&index| check_column(table, index))
+    unread_indexes.iter().try_for_each(|&index| check_column(table, index, false))?;
+    property_indexes.iter().try_for_each(|&index| check_column(table, index, true))
 }
 
-/// Refuses a column with two values, if its heading has one of `heading_words`.
+/// Refuses a column with two values in `rows`, if its heading has one of `heading_words`.
 pub fn check_equal_values(
     table: &Table,
+    rows: &[Row],
     indexes: &[usize],
     heading_words: &str,
     reason: &str,
 ) -> Result<()> {
     for &index in indexes {
-        let mut rows = table.rows.iter().filter(|row| !row.get_cell(index).is_empty());
+        let mut rows = rows.iter().filter(|row| !row.get_cell(index).is_empty());
         if has_listed_word(&table.header.cells[index], heading_words)
             && let Some(first) = rows.next()
             && let Some(row) = rows.find(|row| !have_equal_cells(first, row, index))
@@ -127,7 +135,7 @@ pub fn check_equal_values(
     Ok(())
 }
 
-fn check_column(table: &Table, index: usize) -> Result<()> {
+fn check_column(table: &Table, index: usize, may_differ: bool) -> Result<()> {
     let heading = &table.header.cells[index];
     let get_value = |row: &Row| row.get_cell(index).to_lowercase();
     let is_descriptive = has_listed_word(heading, COMMENT_HEADINGS)
@@ -170,6 +178,8 @@ fn check_column(table: &Table, index: usize) -> Result<()> {
             "no value is scaled; write amounts and rates in full, and remove the column".to_owned()
         } else if may_exclude {
             "every row is used; remove the rows that must not be, and then the column".to_owned()
+        } else if may_differ {
+            continue;
         } else if has_tenors && !value.is_empty() && !have_equal_cells(filled_rows[0], row, index) {
             format!("line {} differs; all rows must have the same tenor", filled_rows[0].line)
         } else if !(is_descriptive

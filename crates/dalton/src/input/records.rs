@@ -71,6 +71,8 @@ pub struct Records<const COUNT: usize> {
     fields: [Option<Field>; COUNT],
     /// The indexes of the columns that have values and are not read.
     pub unread_indexes: Vec<usize>,
+    /// Those that the caller has moved out of `unread_indexes`, because it compares their cells itself.
+    pub property_indexes: Vec<usize>,
 }
 
 impl<const COUNT: usize> Records<COUNT> {
@@ -97,7 +99,7 @@ impl<const COUNT: usize> Records<COUNT> {
                 );
             }
         }
-        Ok(Self { table, fields, unread_indexes })
+        Ok(Self { table, fields, unread_indexes, property_indexes: Vec::new() })
     }
 
     pub fn list_present_columns(&self) -> [bool; COUNT] {
@@ -141,7 +143,7 @@ impl<const COUNT: usize> Records<COUNT> {
         &self,
         parse_record: impl Fn([&str; COUNT]) -> Result<T>,
     ) -> Result<Vec<T>> {
-        check_descriptions(&self.table, &self.unread_indexes)?;
+        check_descriptions(&self.table, &self.unread_indexes, &self.property_indexes)?;
         let parse_row = |row: &Row| {
             let read_cell = |field: Option<Field>| Some(field?.read_cell(row));
             let cells = self.fields.map(read_cell).map(Option::unwrap_or_default);

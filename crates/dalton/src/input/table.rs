@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 
 const DELIMITERS: &[u8] = b",;\t|";
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Row {
     /// Counts from 1.
     pub line: u64,

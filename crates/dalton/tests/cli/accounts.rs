@@ -9,10 +9,10 @@ use serde_json::Value;
 
 use crate::support::*;
 
-const HSM_KEY: &str =
+pub const HSM_KEY: &str =
     "pkcs11:token=bank;object=bid%20key?module-path=/usr/lib/softhsm/libsofthsm2.so&pin-source=pin";
 
-fn create_token(workspace: &Workspace) {
+pub fn create_token(workspace: &Workspace) {
     std::fs::create_dir(workspace.get_path("tokens")).unwrap();
     workspace.write_file("softhsm2.conf", "directories.tokendir = tokens\n");
     workspace.write_file("pin", "1234\n");

@@ -14,6 +14,7 @@ mod control_races;
 mod demo;
 mod descriptors;
 mod files;
+mod ladders;
 mod node;
 mod onboarding;
 mod prepared;

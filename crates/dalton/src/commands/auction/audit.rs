@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use dalton_audit::{Audit, AuditSpool, BookEntry, verify_stream};
 use dalton_client::files;
 use dalton_types::{
-    AuctionId, EventStatus, Height, Operation, PublicKey, Timestamp, Transaction, TransactionId,
+    AuctionId, BidAward, BidContent, EventStatus, Height, Operation, PublicKey, Timestamp,
+    Transaction, TransactionId,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -127,7 +128,8 @@ pub fn describe_audit(audit: &Audit) -> Report {
     }
     let counts: Vec<_> =
         status_counts.iter().map(|(name, count)| format!("{count} {name}")).collect();
-    let decrypted_count = book.iter().filter(|entry| entry.outcome.content.is_some()).count();
+    let steps = book.iter().flat_map(|entry| &entry.outcome.steps).map(|step| step.content);
+    let decrypted_count = book.iter().map(|it| it.outcome.content).chain(steps).flatten().count();
     let clearing = match auction.get_result() {
         Some(_) => {
             format!("{decrypted_count} bids decrypt, and give the certified result and awards")
@@ -170,24 +172,44 @@ fn format_book(book: &[BookEntry]) -> Result<Vec<u8>> {
             Some(&Operation::WithdrawBid { bid_id, version, .. }) => {
                 ("withdrawal", Some(bid_id), Some(version))
             }
+            Some(operation) if let Some(ladder) = operation.iter_ladders().next() => {
+                ("ladder", None, Some(ladder.version))
+            }
             _ => ("bid", None, None),
         };
-        writer.serialize(BookRow {
-            height,
-            index,
-            block_time: format_time(recorded.block_time_ms),
-            block_time_ms: recorded.block_time_ms,
-            transaction_id: recorded.entry.id,
+        let create_row =
+            |kind, bid_id, status, content: Option<BidContent>, award: Option<BidAward>| BookRow {
+                height,
+                index,
+                block_time: format_time(recorded.block_time_ms),
+                block_time_ms: recorded.block_time_ms,
+                transaction_id: recorded.entry.id,
+                kind,
+                bidder: body.map(|body| body.sender),
+                bid_id,
+                version,
+                status,
+                amount_cents: content.map(|content| content.amount_cents),
+                rate_ppm: content.and_then(|content| content.rate_ppm),
+                awarded_cents: award.map(|award| award.amount_cents),
+                awarded_rate_ppm: award.map(|award| award.rate_ppm),
+            };
+        writer.serialize(create_row(
             kind,
-            bidder: body.map(|body| body.sender),
             bid_id,
-            version,
-            status: outcome.status,
-            amount_cents: outcome.content.map(|content| content.amount_cents),
-            rate_ppm: outcome.content.and_then(|content| content.rate_ppm),
-            awarded_cents: outcome.award.map(|award| award.amount_cents),
-            awarded_rate_ppm: outcome.award.map(|award| award.rate_ppm),
-        })?;
+            outcome.status,
+            outcome.content,
+            outcome.award,
+        ))?;
+        for step in &outcome.steps {
+            writer.serialize(create_row(
+                "step",
+                Some(step.bid_id),
+                step.status,
+                step.content,
+                step.award,
+            ))?;
+        }
     }
     Ok(writer.into_inner()?)
 }

@@ -1,34 +1,39 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dalton_auction::{CheckOrder, FinalBid, clear_bids};
-use dalton_client::{Bid, Client, seal_bids, seal_proposed_bids};
+use dalton_client::{
+    Bid, Client, LookupError, compute_first_bid_version, seal_bids, seal_proposed_bids,
+};
 use dalton_types::{
-    AuctionId, AuctionPhase, AuctionTerms, BidContent, BidderLimits, EventStatus, OpenBid,
-    SealedAuction, Signer,
+    AuctionId, AuctionPhase, AuctionTerms, BidContent, BidderLimits, OpenBid, SealedAuction, Signer,
 };
 
 use super::amendments::{check_amendments, depends_on_placed_bids, list_remaining_ids};
+use super::ladder::replace_ladders;
 use super::prepared::save_operations;
+use super::rejections::check_statuses;
 use crate::connection::wait_for_block_time;
-use crate::format::{
-    format_amount, format_bid_content, format_deadline, format_name, format_phase, format_rate,
-};
+use crate::format::{format_bid_content, format_deadline, format_phase};
 use crate::input::amount::parse_amount;
-use crate::input::bid_sheet::{BidSheet, SheetOptions, parse_bid_sheet};
+use crate::input::bid_sheet::{BidSheet, SheetOptions, parse_bid_sheet, parse_ladder_sheet};
 use crate::input::rate::parse_rate;
 use crate::input::text::read_table_text;
 use crate::output::{ExitStatus, Output, Report};
 use crate::submission::SubmissionArguments;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("content").required(true).args(["amount", "sheet"]))]
-#[command(group = clap::ArgGroup::new("price").args(["rate", "noncompetitive"]).conflicts_with("sheet"))]
+#[command(group = clap::ArgGroup::new("content").required(true).args(["amount", "sheet", "ladder"]))]
+#[command(group = clap::ArgGroup::new("price").args(["rate", "noncompetitive"]).conflicts_with_all(["sheet", "ladder"]))]
 pub struct BidArguments {
     /// The id that `auction create` printed
-    #[arg(long, value_name = "ID")]
-    auction: AuctionId,
+    #[arg(long, value_name = "ID", required_unless_present = "ladder")]
+    auction: Option<AuctionId>,
+    /// Replace all of the sender's bids in up to 16 auctions, in one transaction: a CSV file with the
+    /// columns amount and rate, and auction unless --auction is given
+    #[arg(long, value_name = "FILE", conflicts_with = "bid_id")]
+    ladder: Option<PathBuf>,
     /// The amount to lend or to borrow
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, requires = "price")]
     amount: Option<u64>,
@@ -38,7 +43,7 @@ pub struct BidArguments {
     /// Accept the stop-out rate, whatever it is
     #[arg(long)]
     noncompetitive: bool,
-    /// A CSV file with the columns amount and rate, and optionally bid_id and version
+    /// Send each row as a single bid: a CSV file with the columns amount and rate, and optionally bid_id and version
     #[arg(long, value_name = "FILE", conflicts_with = "bid_id")]
     sheet: Option<PathBuf>,
     #[command(flatten)]
@@ -46,9 +51,10 @@ pub struct BidArguments {
     /// Distinguishes the sender's bids in one auction
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     bid_id: u32,
-    /// A higher version replaces the sender's bid with the same id
-    #[arg(long, value_name = "NUMBER", default_value_t = 1)]
-    bid_version: u32,
+    /// A higher version replaces the sender's bid with the same id [default: 1, or the next after the
+    /// sender's ladder; for --ladder, the next after all of its bids]
+    #[arg(long, value_name = "NUMBER")]
+    bid_version: Option<u32>,
     /// Check and seal the bids, and save to this file for `auction send` instead of sending
     #[arg(long, value_name = "FILE", conflicts_with_all = ["certificate", "broadcast", "propose"])]
     prepare: Option<PathBuf>,
@@ -58,9 +64,33 @@ pub struct BidArguments {
 
 impl BidArguments {
     pub async fn run(self, output: Output) -> Result<Report> {
-        let sheet = self.read_sheet()?;
-        let (labels, bids): (Vec<_>, Vec<_>) = self.list_bids(sheet.as_ref()).into_iter().unzip();
-        let auction_id = self.auction;
+        match (self.ladder.clone(), self.auction) {
+            (Some(path), _) => self.send_ladders(output, &path).await,
+            (None, id) => self.send_bids(output, id.context("--auction is missing")?).await,
+        }
+    }
+
+    async fn send_ladders(self, output: Output, path: &Path) -> Result<Report> {
+        let mut sheet = read_table_text(path)
+            .and_then(|text| parse_ladder_sheet(&text, self.auction, self.sheet_options))
+            .with_context(|| format!("nothing was submitted: bid sheet {}", path.display()))?;
+        sheet.ladders.iter_mut().for_each(|it| it.version = it.version.or(self.bid_version));
+        if let Some(warning) = &sheet.warning {
+            output.print_notice(warning);
+        }
+        let session = self.submission.open_session(output)?;
+        replace_ladders(session, output, &sheet.ladders, self.prepare.as_deref()).await
+    }
+
+    async fn send_bids(self, output: Output, auction_id: AuctionId) -> Result<Report> {
+        let mut sheet = self.read_sheet(auction_id)?;
+        let mut single_bid = self.amount.map(|amount_cents| Bid {
+            bid_id: self.bid_id,
+            version: self.bid_version.unwrap_or(1),
+            content: BidContent { amount_cents, rate_ppm: self.rate },
+        });
+        let has_versions =
+            self.bid_version.is_some() || sheet.as_ref().is_some_and(|it| it.has_versions);
         let timeout = self.submission.connection.timeout;
         let mut session = self.submission.open_session(output)?;
         let (client, bidder) = (session.client.clone(), session.key.get_account());
@@ -75,13 +105,32 @@ impl BidArguments {
                     None => Vec::new(),
                 })
             };
+            let list_stored_bids = async {
+                match client.get_auction_with_stored_bids(auction_id, bidder).await {
+                    // The submission's refusal says more about a key without authority.
+                    Err(LookupError::Denied(_)) => Ok(Vec::new()),
+                    result => Ok(result?.1),
+                }
+            };
             tokio::try_join!(
                 find_auction(&client, auction_id, timeout),
                 measure_clock,
-                list_placed_bids
+                list_placed_bids,
+                list_stored_bids
             )
         };
-        let (auction, safe_lead, placed_bids) = session.run_lookup(lookups).await?;
+        let (auction, safe_lead, placed_bids, stored_bids) = session.run_lookup(lookups).await?;
+        if !has_versions {
+            let rows = sheet.iter_mut().flat_map(|sheet| &mut sheet.rows);
+            for bid in rows.map(|row| &mut row.bid).chain(&mut single_bid) {
+                bid.version = compute_first_bid_version(&stored_bids);
+            }
+        }
+        let rows = sheet.iter().flat_map(|sheet| &sheet.rows);
+        let (labels, bids): (Vec<_>, Vec<_>) = (rows
+            .map(|row| (format!("line {}", row.line), row.bid)))
+        .chain(single_bid.map(|bid| ("the bid".to_owned(), bid)))
+        .unzip();
         let auction = auction.ok_or_else(|| {
             let message = format!("the ledger holds no sealed auction {auction_id}");
             ExitStatus::NotFound.create_error(message)
@@ -95,6 +144,11 @@ impl BidArguments {
         if let Some(sheet) = &sheet {
             check_amendments(sheet, &placed_bids).context("nothing was submitted")?;
             print_sheet_notices(output, sheet, &placed_bids);
+        }
+        if stored_bids.iter().any(|bid| bid.bid_id.is_none() && !bid.is_withdrawn) {
+            output.print_notice(
+                "warning: the sender's ladder stays in force beside single bids; --ladder replaces it",
+            );
         }
         let (chain_id, is_proposing) = (client.get_context().chain_id, session.is_proposing());
         if is_proposing {
@@ -138,29 +192,19 @@ impl BidArguments {
             .await
     }
 
-    fn read_sheet(&self) -> Result<Option<BidSheet>> {
+    fn read_sheet(&self, auction_id: AuctionId) -> Result<Option<BidSheet>> {
         let Some(path) = &self.sheet else { return Ok(None) };
         read_table_text(path)
             .and_then(|text| {
-                parse_bid_sheet(&text, self.auction, self.bid_version, self.sheet_options)
+                parse_bid_sheet(
+                    &text,
+                    auction_id,
+                    self.bid_version.unwrap_or(1),
+                    self.sheet_options,
+                )
             })
             .map(Some)
             .with_context(|| format!("nothing was submitted: bid sheet {}", path.display()))
-    }
-
-    /// Returns each bid with a label that says where the user wrote it.
-    fn list_bids(&self, sheet: Option<&BidSheet>) -> Vec<(String, Bid)> {
-        let Some(sheet) = sheet else {
-            let create_bid = |amount_cents| {
-                let content = BidContent { amount_cents, rate_ppm: self.rate };
-                (
-                    "the bid".to_owned(),
-                    Bid { bid_id: self.bid_id, version: self.bid_version, content },
-                )
-            };
-            return self.amount.map(create_bid).into_iter().collect();
-        };
-        sheet.rows.iter().map(|row| (format!("line {}", row.line), row.bid)).collect()
     }
 }
 
@@ -192,43 +236,11 @@ async fn find_auction(
     Ok(client.get_sealed_auction(id).await?.value)
 }
 
-/// The ledger finds an invalid bid only when it opens it, which is too late to correct it.
 fn check_bids(terms: &AuctionTerms, labels: &[String], bids: &[Bid]) -> Result<()> {
     terms.validate()?;
     let create_bid = |bid: &Bid| FinalBid { content: Some(bid.content), ..FinalBid::default() };
     let final_bids: Vec<_> = bids.iter().map(create_bid).collect();
     let statuses =
         clear_bids(terms, CheckOrder::BestRate, &final_bids, &[BidderLimits::default()]).statuses;
-    let terms = &terms.clearing;
-    let describe_error = |((label, bid), status): ((&String, &Bid), EventStatus)| {
-        let rule = match (status, terms.reserve_rate_ppm, terms.noncompetitive_limit_cents) {
-            (EventStatus::Valid, ..) => return None,
-            (EventStatus::InvalidAmount, ..) => {
-                format!(
-                    "the amount must be a positive multiple of {}",
-                    format_amount(terms.lot_cents)
-                )
-            }
-            (EventStatus::InvalidRateTick, ..) => {
-                format!("the rate must be a multiple of {}", format_rate(terms.rate_tick_ppm))
-            }
-            (EventStatus::OutsideReserveRate, Some(rate_ppm), _) => {
-                format!("the reserve rate is {}", format_rate(rate_ppm))
-            }
-            (EventStatus::NoncompetitiveLimitExceeded, _, limit_cents) => {
-                format!(
-                    "a bidder's noncompetitive limit is {}",
-                    format_amount(limit_cents.unwrap_or(0))
-                )
-            }
-            (EventStatus::BidCountExceeded, ..) => {
-                format!("a bidder may have {} bids", terms.max_bids_per_bidder)
-            }
-            _ => format_name(status),
-        };
-        Some(format!("{label} ({}) is invalid: {rule}", format_bid_content(bid.content)))
-    };
-    let errors: Vec<_> = labels.iter().zip(bids).zip(statuses).filter_map(describe_error).collect();
-    ensure!(errors.is_empty(), errors.join("\n"));
-    Ok(())
+    check_statuses(terms, labels.iter().cloned().zip(bids.iter().map(|bid| bid.content)), statuses)
 }

@@ -5,7 +5,9 @@ mod clear;
 mod control;
 mod create;
 mod credit;
+mod ladder;
 mod prepared;
+mod rejections;
 mod show;
 mod withdraw;
 
@@ -34,9 +36,9 @@ pub enum Command {
     Postpone(control::PostponeArguments),
     /// Set who may bid in the sender's auctions, and for how much
     Credit(credit::Arguments),
-    /// Seal and place one bid or a bid sheet, or amend earlier bids
+    /// Seal and place ladders, one bid or a sheet of single bids, or amend earlier bids
     Bid(bid::BidArguments),
-    /// Withdraw a bid before the cutoff
+    /// Withdraw one bid or all bids before the cutoff
     Withdraw(withdraw::Arguments),
     /// Send the bids or the withdrawal that `--prepare` saved, without a lookup
     Send(prepared::SendArguments),

@@ -43,7 +43,7 @@ fn read_local_time() -> Timestamp {
     Timestamp(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64))
 }
 
-/// Saves `operations`, which are bids or withdrawals in one auction, and sends nothing.
+/// Saves `operations`, which race `cutoff_ms`, and sends nothing.
 pub async fn save_operations(
     session: &mut Session,
     path: &Path,
@@ -73,7 +73,7 @@ fn describe_operation(operation: &Operation) -> String {
     match operation {
         Operation::Bid { bid_id, version, .. } => format!("bid {bid_id} version {version}"),
         Operation::WithdrawBid { bid_id, .. } => format!("withdrawal of bid {bid_id}"),
-        _ => unreachable!("a prepared file holds only bids and withdrawals"),
+        _ => format!("the ladders of {} auctions", operation.iter_ladders().count()),
     }
 }
 

@@ -1,5 +1,6 @@
 //! A bidder's bids as a table.
 
+mod ladders;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -8,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use dalton_client::Bid;
 use dalton_types::{AuctionId, BidContent, MAX_BIDS_PER_BIDDER_TERM};
 
+pub use self::ladders::{SheetLadder, parse_ladder_sheet};
 use super::amount::{parse_amount, parse_whole_number};
 use super::columns::ColumnKind::{Amount, Identifier, Rate};
 use super::columns::{Column, Substitutes};
@@ -15,34 +17,37 @@ use super::descriptions::check_equal_values;
 use super::notes::NoteArguments;
 use super::rate::parse_rate;
 use super::records::{Records, ensure_no_errors};
-use super::table::{normalize_name, split_words};
+use super::table::{Table, normalize_name, split_words};
 use crate::format::format_amount;
 
-const COLUMNS: [Column; 6] = [
-    Column::new_required(&["amount", "bid_amount"], Amount),
-    Column::new_required(&["rate", "bid_rate"], Rate),
-    Column::new_optional(
-        &["bid_id"],
-        Identifier,
-        Substitutes::Similar(&["id", "bid", "bidno", "bidnr", "bidnumber", "bidref"]),
-    ),
-    Column::new_optional(
-        &["version", "bid_version"],
-        Identifier,
-        Substitutes::Similar(&["v", "ver", "vers", "versionno", "rev", "revision"]),
-    ),
-    Column::new_optional(&["auction", "auction_id"], Identifier, Substitutes::Similar(&[])),
-    Column::new_optional(&["action"], Identifier, Substitutes::Similar(&[])),
-];
+const AMOUNT_COLUMN: Column = Column::new_required(&["amount", "bid_amount"], Amount);
+const RATE_COLUMN: Column = Column::new_required(&["rate", "bid_rate"], Rate);
+const ID_COLUMN: Column = Column::new_optional(
+    &["bid_id"],
+    Identifier,
+    Substitutes::Similar(&["id", "bid", "bidno", "bidnr", "bidnumber", "bidref"]),
+);
+const VERSION_COLUMN: Column = Column::new_optional(
+    &["version", "bid_version"],
+    Identifier,
+    Substitutes::Similar(&["v", "ver", "vers", "versionno", "rev", "revision"]),
+);
+const AUCTION_COLUMN: Column =
+    Column::new_optional(&["auction", "auction_id"], Identifier, Substitutes::Similar(&[]));
+const ACTION_COLUMN: Column =
+    Column::new_optional(&["action"], Identifier, Substitutes::Similar(&[]));
+const COLUMNS: [Column; 6] =
+    [AMOUNT_COLUMN, RATE_COLUMN, ID_COLUMN, VERSION_COLUMN, AUCTION_COLUMN, ACTION_COLUMN];
 
 /// Properties that all bids of one sender in one auction share.
-const SHARED_PROPERTIES: &str = "auction bidder cusip days direction end instrument isin maturity security side tender tenor term";
+const AUCTION_PROPERTIES: &str = "auction bidder cusip days direction end instrument isin maturity security side tender tenor term";
 
 #[derive(Debug)]
 pub struct BidSheet {
     pub rows: Vec<SheetBid>,
     /// Without a `bid_id` column the rows are numbered from 1, so an id depends on the rows above.
     pub has_bid_ids: bool,
+    pub has_versions: bool,
     /// Quotes the title and the columns that are not read.
     pub warning: Option<String>,
 }
@@ -88,19 +93,8 @@ pub fn parse_bid_sheet(
     ensure!((1..=limit).contains(&row_count), "it has {row_count} bids; it must have 1 to {limit}");
     totals::check_labels(&table.rows, has_no_total)?;
     let reason = "a sheet holds one bidder's bids in one auction";
-    check_equal_values(table, unread_indexes, SHARED_PROPERTIES, reason)?;
-    for row in &table.title_rows {
-        let title = row.cells.join(" ");
-        let words = Vec::from_iter(split_words(&title).filter(|word| word != "id"));
-        let is_other_auction = |[label, id]: &[String; 2]| {
-            label == "auction" && id.parse().is_ok_and(|id: AuctionId| id != auction_id)
-        };
-        ensure!(
-            !words.array_windows().any(is_other_auction),
-            "line {}: the title names another auction than --auction",
-            row.line
-        );
-    }
+    check_equal_values(table, &table.rows, unread_indexes, AUCTION_PROPERTIES, reason)?;
+    check_title_auctions(table, &[auction_id])?;
 
     let [_, _, has_bid_ids, has_versions, has_auctions, _] = records.list_present_columns();
     let values = records.parse_rows(|[amount, rate, bid_id, version, auction, action]| {
@@ -108,10 +102,9 @@ pub fn parse_bid_sheet(
         ensure!(
             !has_auctions || auction.parse().ok() == Some(auction_id),
             "auction {auction:?} is not the id in --auction; a sheet holds the bids of one \
-             auction, so remove the other rows, and write the id or remove the column"
+             auction, so use --ladder, or remove the other rows, and write the id or remove the column"
         );
-        let content =
-            BidContent { amount_cents: parse_amount(amount)?, rate_ppm: parse_rate_cell(rate)? };
+        let content = parse_content(amount, rate)?;
         let bid_id = has_bid_ids.then(|| parse_number(bid_id).context("bid_id")).transpose()?;
         let version = has_versions.then(|| parse_number(version).context("version")).transpose()?;
         Ok((content, bid_id, version, action))
@@ -124,14 +117,35 @@ pub fn parse_bid_sheet(
     }
     check_distinct_ids(&rows)?;
     totals::check_sums(&table.rows, &rows, has_no_total)?;
-    match options.expect_total {
-        Some(expected_cents) => check_total(&rows, expected_cents)?,
-        None => records.check_notes(options.notes)?,
-    }
-    Ok(BidSheet { rows, has_bid_ids, warning: records.format_warning() })
+    confirm_text(&records, &rows, options)?;
+    Ok(BidSheet { rows, has_bid_ids, has_versions, warning: records.format_warning() })
 }
 
-fn check_total(rows: &[SheetBid], expected_cents: u64) -> Result<()> {
+fn check_title_auctions(table: &Table, auction_ids: &[AuctionId]) -> Result<()> {
+    for row in &table.title_rows {
+        let title = row.cells.join(" ");
+        let words = Vec::from_iter(split_words(&title).filter(|word| word != "id"));
+        let is_other_auction = |[label, id]: &[String; 2]| {
+            label == "auction" && id.parse().is_ok_and(|id| !auction_ids.contains(&id))
+        };
+        ensure!(
+            !words.array_windows().any(is_other_auction),
+            "line {}: the title names another auction than that of the bids",
+            row.line
+        );
+    }
+    Ok(())
+}
+
+/// A total that matches shows that no text excludes a row or states a scale.
+fn confirm_text<'a, const COUNT: usize>(
+    records: &Records<COUNT>,
+    rows: impl IntoIterator<Item = &'a SheetBid>,
+    options: SheetOptions,
+) -> Result<()> {
+    let Some(expected_cents) = options.expect_total else {
+        return records.check_notes(options.notes);
+    };
     let total_cents = totals::sum_amounts(rows).unsigned_abs();
     ensure!(
         total_cents == u128::from(expected_cents),
@@ -163,6 +177,10 @@ fn parse_action(cell: &str) -> Result<Option<Action>> {
              `dalton auction withdraw`"
         ),
     })
+}
+
+fn parse_content(amount: &str, rate: &str) -> Result<BidContent> {
+    Ok(BidContent { amount_cents: parse_amount(amount)?, rate_ppm: parse_rate_cell(rate)? })
 }
 
 /// An empty cell is an error, so that a forgotten rate does not become a bid at any rate.

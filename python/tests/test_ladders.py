@@ -1,0 +1,184 @@
+"""Ladders, on a cluster with private reads."""
+
+import json
+import pickle
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from http.client import HTTPConnection
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+
+from dalton_ledger import (
+    AccountKey,
+    Bid,
+    BidContent,
+    Client,
+    Committed,
+    FormatError,
+    Ladder,
+    NotFoundError,
+    OperationFile,
+    OwnBid,
+    PrivateKey,
+    Roles,
+    Scopes,
+    SkippedLaddersError,
+    TransactionError,
+)
+from dalton_ledger.events import SkippedLadder
+from dalton_ledger.operations import AddKey, CreateAuction, RegisterAccount, SetThreshold
+
+from .cluster import DAY_MS, Cluster, create_terms, fetch_json
+
+
+def create_steps(first_cents: int, count: int = 15) -> tuple[BidContent, ...]:
+    return tuple(BidContent(first_cents + index, 40_000 + 100 * index) for index in range(count))
+
+
+def create_auctions(cluster: Cluster, client: Client, count: int) -> list[bytes]:
+    first_id = cluster.create_auction(client, DAY_MS, max_bids_per_bidder=100)
+    terms = create_terms(client.get_time_ms() + DAY_MS, max_bids_per_bidder=100)
+    transactions = client.sign_transactions(cluster.operator, [CreateAuction(terms)] * (count - 1))
+    outcomes = client.submit_transactions(transactions)
+    assert all(isinstance(outcome, Committed) and outcome.is_success for outcome in outcomes)
+    return [first_id] + [transaction.id[-32:] for transaction in transactions]
+
+
+@pytest.fixture
+def bank(cluster: Cluster, client: Client) -> PrivateKey:
+    key = PrivateKey.generate()
+    client.execute_operation(cluster.operator, RegisterAccount(key.public_key, Roles()))
+    client.send_transfer(cluster.bob, key.public_key, amount_cents=100_000)
+    return key
+
+
+def test_a_bank_replaces_8_ladders_of_15_steps(
+    cluster: Cluster, client: Client, bank: PrivateKey
+) -> None:
+    ids, server = create_auctions(cluster, client, 7), PrivateKey.generate()
+    client.execute_operation(bank, AddKey(AccountKey(server.public_key, Scopes(bid=True))))
+    server = server.with_account(bank.public_key)
+    ids.append(cluster.create_auction(client, 15_000, max_bids_per_bidder=15))
+    with Client.from_files(cluster.genesis_file) as own_client:
+        own_client.place_bid(server, ids[0], Bid(amount_cents=5, rate_ppm=0, version=6))
+        for cents in 100, 200:
+            ladders = [Ladder(id, create_steps(cents + index)) for index, id in enumerate(ids)]
+            assert own_client.replace_ladders(server, ladders).result == "bid_in_time"
+        assert own_client.list_own_bids(server, ids[0]) == [
+            OwnBid(None, 8, False, create_steps(200))
+        ]
+        assert own_client.list_own_bids(bank, ids[1]) == [OwnBid(None, 2, False, None)]
+        settlement = own_client.get_settlement(ids[-1], bank.public_key)
+        assert settlement
+        bids = sorted(settlement.value.bids, key=lambda bid: bid.bid_id)
+        assert tuple(bid.content for bid in bids) == create_steps(207)
+        assert all(bid.award for bid in bids)
+
+        # One late ladder fails all, and a late withdrawal only itself.
+        with pytest.raises(TransactionError, match="bid_late"):
+            own_client.replace_ladders(server, [Ladder(id, create_steps(300)) for id in ids])
+        assert own_client.list_own_bids(server, ids[1])[0].steps == create_steps(201)
+        with pytest.raises(SkippedLaddersError) as caught:
+            own_client.withdraw_all_bids(server, [ids[0], ids[-1]])
+        skipped = pickle.loads(pickle.dumps(caught.value)).skipped
+        assert skipped == [SkippedLadder(ids[-1], "bid_late")]
+        own_client.withdraw_all_bids(server)
+        assert own_client.list_own_bids(server, ids[6])[0].is_withdrawn
+        with pytest.raises(NotFoundError, match="no bid"):
+            own_client.withdraw_all_bids(server)
+
+
+def test_ladders_and_single_bids_share_one_counter(
+    cluster: Cluster, client: Client, bank: PrivateKey
+) -> None:
+    first_id, second_id = create_auctions(cluster, client, 2)
+    drafts = client.prepare_ladders(bank, [Ladder(first_id, []), Ladder(second_id, [])])
+
+    def seal_amendment(cents: int) -> int:
+        transaction = client.seal_ladders(bank, [replace(drafts[0], steps=create_steps(cents))])
+        client.submit_transactions([transaction])
+        return cents
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(seal_amendment, [100, 200, 300, 400]))
+    assert client.list_own_bids(bank, first_id)[0].version == 4
+
+    bid = Bid(amount_cents=5, rate_ppm=0)
+    with Client.from_files(cluster.genesis_file) as other_client:
+        other_client.place_bid(bank, first_id, bid)
+        with pytest.raises(TransactionError, match="stale_bid_version"):
+            other_client.place_bid(bank, first_id, bid)
+        assert client.list_own_bids(bank, first_id)[1] == OwnBid(0, 5, False, (BidContent(5, 0),))
+        with pytest.raises(FormatError, match="version is 5, expected 6"):
+            other_client.replace_ladders(bank, [Ladder(first_id, [], version=5)])
+        other_client.replace_ladders(bank, [Ladder(first_id, create_steps(500))])
+    with pytest.raises(SkippedLaddersError) as caught:
+        client.replace_ladders(bank, [replace(it, steps=create_steps(600)) for it in drafts])
+    assert caught.value.skipped == [SkippedLadder(first_id, "stale_bid_version")]
+    assert client.list_own_bids(bank, first_id) == [OwnBid(None, 6, False, create_steps(500))]
+
+
+def test_bad_ladders_send_nothing(cluster: Cluster, client: Client, bank: PrivateKey) -> None:
+    ids, steps = create_auctions(cluster, client, 17), create_steps(1, 100)
+    for ladders, expected in [
+        ([], "there are 0 ladders"),
+        ([Ladder(id, steps[:1]) for id in ids], "there are 17 ladders"),
+        ([Ladder(ids[0], steps)] * 2, "more than one ladder"),
+        ([Ladder(id, steps) for id in ids[:11]], "one transaction has room for"),
+        ([Ladder(ids[0], create_steps(1, 101))], r"steps\[100\]: max_bids_per_bidder is 100"),
+        ([Ladder(ids[0], steps), Ladder(ids[1], create_steps(0))], r"ladders\[1\].steps\[0\]"),
+        ([Ladder(ids[0], [BidContent(1.5, 0)])], "amount_cents"),  # type: ignore[arg-type]
+    ]:
+        with pytest.raises(FormatError, match=expected):
+            client.replace_ladders(bank, ladders)
+    with pytest.raises(NotFoundError):
+        client.replace_ladders(bank, [Ladder(ids[0], steps), Ladder(bytes(32), steps)])
+    assert client.list_own_bids(bank, ids[0]) == []
+    client.replace_ladders(bank, [Ladder(id, steps) for id in ids[:10]])
+
+
+def test_owners_read_and_approve_proposed_ladders(
+    cluster: Cluster, client: Client, bank: PrivateKey, tmp_path: Path
+) -> None:
+    ids, second_owner = create_auctions(cluster, client, 3), PrivateKey.generate()
+    client.execute_operation(bank, AddKey(AccountKey(second_owner.public_key, None)))
+    client.execute_operation(bank, SetThreshold(2))
+    ladders = [Ladder(id, create_steps(100, 2 * index), 1) for index, id in enumerate(ids)]
+    client.propose_ladders(bank, ladders).save(tmp_path / "proposal.json")
+    file = OperationFile.load(tmp_path / "proposal.json")
+    assert file.open_ladders() == ladders
+
+    first, second = file.ladder_disclosures
+    auction = replace(second.auction_proof.auction, extension_count=1)
+    unproven = replace(second, auction_proof=replace(second.auction_proof, auction=auction))
+    for disclosures, expected in [
+        ((first,), "no bid_disclosure"),
+        ((first, replace(second, bid_disclosure=first.bid_disclosure)), "no bid_disclosure"),
+        ((first, unproven), "no auction_proof"),
+    ]:
+        with pytest.raises(FormatError, match=expected):
+            replace(file, ladder_disclosures=disclosures).with_approval(bank, client.verifier)
+    client.execute_proposal(
+        *(file.with_approval(it, client.verifier) for it in (bank, second_owner))
+    )
+    assert client.list_own_bids(bank, ids[2])[0].steps == ladders[2].steps
+
+
+def test_plain_http_replaces_ladders_and_returns_their_payloads(
+    cluster: Cluster, client: Client, bank: PrivateKey
+) -> None:
+    ids, endpoint = create_auctions(cluster, client, 8), cluster.endpoints[0]
+    transaction = client.seal_ladders(bank, [Ladder(id, create_steps(100)) for id in ids])
+    connection = HTTPConnection(urlsplit(endpoint.address).netloc)
+    body = json.dumps({"transaction": transaction.encoding.hex()})
+    connection.request("POST", "/v1/transactions?wait_ms=20000", body)
+    assert json.load(connection.getresponse())["result"] == "bid_in_time"
+    connection.close()
+    path = f"/v1/auctions/{ids[7].hex()}/bids/{bank.public_key.hex()}/sealed"
+    assert fetch_json(endpoint, path) is None
+    answer = fetch_json(endpoint, path, cluster.create_token(0))
+    (stored,) = answer["statement"]["state"]["answer"]["stored_bids"]
+    assert (stored["bid_id"], stored["version"]) == (None, 1)
+    assert bytes.fromhex(stored["payload"]) in transaction.encoding
