@@ -87,6 +87,11 @@ impl BidSealer {
         Ok(self.0.seal_bid(bid_id, version, &plaintext))
     }
 
+    fn seal_ladder(&self, version: u32, plaintext: &[u8]) -> PyResult<Vec<u8>> {
+        reseed_generator()?;
+        Ok(self.0.seal_plaintext(None, version, plaintext, rand::random()))
+    }
+
     fn seal_content(
         &self,
         bid_id: u32,

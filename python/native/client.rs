@@ -153,7 +153,7 @@ impl Client {
     ) -> PyResult<String> {
         let (auction_id, bidder) = (AuctionId(auction_id), key.0.account);
         let (auction, bids) = self.wait_for_lookup(py, timeout_s, move |client| async move {
-            client.get_block_at(client.get_cluster_time().await?).await?;
+            client.wait_for_current_block().await?;
             let (auction, bids) = client.get_auction_with_stored_bids(auction_id, bidder).await?;
             Ok((auction.value.ok_or(LookupError::UnknownAuction(auction_id))?, bids))
         })?;

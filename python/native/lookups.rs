@@ -25,13 +25,16 @@ pub enum Lookup {
     CurrentAuction { auction_id: AuctionId },
     AuctionProof { auction_id: AuctionId },
     AccountProfile { account: PublicKey },
+    AccountLimits { account: PublicKey },
+    CreditLine { auctioneer: PublicKey, bidder_list: u32, bidder: PublicKey },
+    CreditLines { auctioneer: PublicKey, bidder_list: Option<u32> },
     MoneySupply,
     UpgradeState,
     Auctions,
     OpenBids { auction_id: AuctionId, bidder: PublicKey },
     CurrentBids { auction_id: AuctionId, bidder: PublicKey },
     FirstBidVersion { auction_id: AuctionId, bidder: PublicKey },
-    LadderDrafts { auction_ids: Vec<AuctionId>, bidder: PublicKey },
+    LadderDrafts { auction_ids: Vec<AuctionId>, bidder: PublicKey, signing_key: Option<PublicKey> },
     LadderDisclosures { disclosures: Vec<(AuctionId, BidDisclosure)> },
     AuctionsWithBids { bidder: PublicKey },
     Loan { loan_id: LoanId },
@@ -68,6 +71,15 @@ impl Lookup {
             Self::AccountProfile { account } => {
                 format_json(client.get_account_profile(account).await?.value)
             }
+            Self::AccountLimits { account } => {
+                format_json(client.get_account_limits(account).await?.value)
+            }
+            Self::CreditLine { auctioneer, bidder_list, bidder } => {
+                format_json(client.get_credit_line(auctioneer, bidder_list, bidder).await?)
+            }
+            Self::CreditLines { auctioneer, bidder_list } => {
+                format_json(client.list_credit_lines(auctioneer, bidder_list).await?)
+            }
             Self::MoneySupply => format_json(client.get_money_supply().await?.value),
             Self::UpgradeState => format_json(client.get_upgrade_state().await?),
             Self::Auctions => format_json(client.list_all_sealed_auctions().await?),
@@ -81,9 +93,9 @@ impl Lookup {
                 let (_, bids) = client.get_auction_with_stored_bids(auction_id, bidder).await?;
                 format_json(compute_first_bid_version(&bids))
             }
-            Self::LadderDrafts { auction_ids, bidder } => {
+            Self::LadderDrafts { auction_ids, bidder, signing_key } => {
                 let ladders = auction_ids.into_iter().map(|id| (id, Vec::new())).collect();
-                format_json(client.prepare_ladders(bidder, ladders).await?)
+                format_json(client.prepare_ladders(bidder, signing_key, ladders).await?)
             }
             Self::LadderDisclosures { disclosures } => {
                 format_json(client.prove_disclosures(disclosures).await?)

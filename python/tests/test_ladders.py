@@ -6,17 +6,22 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from http.client import HTTPConnection
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
 
 from dalton_ledger import (
+    AccessError,
     AccountKey,
+    AccountLimits,
     Bid,
     BidContent,
     Client,
     Committed,
+    CreditUsage,
     FormatError,
+    KeyLimits,
     Ladder,
     NotFoundError,
     OperationFile,
@@ -28,7 +33,15 @@ from dalton_ledger import (
     TransactionError,
 )
 from dalton_ledger.events import SkippedLadder
-from dalton_ledger.operations import AddKey, CreateAuction, RegisterAccount, SetThreshold
+from dalton_ledger.limits import LimitedKey
+from dalton_ledger.operations import (
+    AddKey,
+    CreateAuction,
+    CreditLimit,
+    RegisterAccount,
+    SetCreditLimits,
+    SetThreshold,
+)
 
 from .cluster import DAY_MS, Cluster, create_terms, fetch_json
 
@@ -38,8 +51,8 @@ def create_steps(first_cents: int, count: int = 15) -> tuple[BidContent, ...]:
 
 
 def create_auctions(cluster: Cluster, client: Client, count: int) -> list[bytes]:
-    first_id = cluster.create_auction(client, DAY_MS, max_bids_per_bidder=100)
-    terms = create_terms(client.get_time_ms() + DAY_MS, max_bids_per_bidder=100)
+    first_id = cluster.create_auction(client, DAY_MS, lot_cents=1, max_bids_per_bidder=100)
+    terms = create_terms(client.get_time_ms() + DAY_MS, lot_cents=1, max_bids_per_bidder=100)
     transactions = client.sign_transactions(cluster.operator, [CreateAuction(terms)] * (count - 1))
     outcomes = client.submit_transactions(transactions)
     assert all(isinstance(outcome, Committed) and outcome.is_success for outcome in outcomes)
@@ -60,7 +73,7 @@ def test_a_bank_replaces_8_ladders_of_15_steps(
     ids, server = create_auctions(cluster, client, 7), PrivateKey.generate()
     client.execute_operation(bank, AddKey(AccountKey(server.public_key, Scopes(bid=True))))
     server = server.with_account(bank.public_key)
-    ids.append(cluster.create_auction(client, 15_000, max_bids_per_bidder=15))
+    ids.append(cluster.create_auction(client, 25_000, lot_cents=1, max_bids_per_bidder=15))
     with Client.from_files(cluster.genesis_file) as own_client:
         own_client.place_bid(server, ids[0], Bid(amount_cents=5, rate_ppm=0, version=6))
         for cents in 100, 200:
@@ -172,9 +185,12 @@ def test_plain_http_replaces_ladders_and_returns_their_payloads(
     ids, endpoint = create_auctions(cluster, client, 8), cluster.endpoints[0]
     transaction = client.seal_ladders(bank, [Ladder(id, create_steps(100)) for id in ids])
     connection = HTTPConnection(urlsplit(endpoint.address).netloc)
-    body = json.dumps({"transaction": transaction.encoding.hex()})
-    connection.request("POST", "/v1/transactions?wait_ms=20000", body)
-    assert json.load(connection.getresponse())["result"] == "bid_in_time"
+    body = json.dumps({"transaction": transaction.encoding.hex(), "wait_ms": 20_000})
+    connection.request("POST", "/v1/transactions", body)
+    assert (
+        json.load(connection.getresponse())["certificate"]["inclusion"]["entry"]["result"]
+        == "bid_in_time"
+    )
     connection.close()
     path = f"/v1/auctions/{ids[7].hex()}/bids/{bank.public_key.hex()}/sealed"
     assert fetch_json(endpoint, path) is None
@@ -182,3 +198,61 @@ def test_plain_http_replaces_ladders_and_returns_their_payloads(
     (stored,) = answer["statement"]["state"]["answer"]["stored_bids"]
     assert (stored["bid_id"], stored["version"]) == (None, 1)
     assert bytes.fromhex(stored["payload"]) in transaction.encoding
+
+
+def test_a_ladder_beyond_a_limit_needs_force(
+    cluster: Cluster, client: Client, bank: PrivateKey
+) -> None:
+    server, operator = PrivateKey.generate(), cluster.operator.public_key
+    client.execute_operation(bank, AddKey(AccountKey(server.public_key, Scopes(bid=True))))
+    limits = client.get_account_limits(bank.public_key)
+    assert limits == AccountLimits((LimitedKey(server.public_key, KeyLimits(), True),), ())
+    bidders = [bank.public_key, *(PrivateKey.generate().public_key for _ in range(70))]
+    for number in 70, 71:
+        credit = tuple(CreditLimit(bidder, 900) for bidder in bidders)
+        client.execute_operation(cluster.operator, SetCreditLimits(number, credit))
+    create_auctions(cluster, client, 1)
+    terms = replace(create_terms(client.get_time_ms() + 25_000, lot_cents=1), bidder_list=70)
+    auction_id = client.create_auction(cluster.operator, terms)
+    server = server.with_account(bank.public_key)
+
+    def assert_refusal(step: BidContent, expected: str) -> None:
+        with pytest.raises(FormatError, match=rf"steps\[0\]: {expected}.*force=True"):
+            client.replace_ladders(server, [Ladder(auction_id, [step, BidContent(500, 0)])])
+
+    assert_refusal(BidContent(1, -60_000), "key_rate_limit_exceeded")
+    assert_refusal(BidContent(401, 10), "credit_limit_exceeded")
+    client.set_limits(bank, exposures_cents={operator: 800})
+    assert_refusal(BidContent(301, 10), "exposure_limit_exceeded")
+    client.set_limits(bank, keys={server.public_key: KeyLimits(max_total_cents=700)})
+    assert_refusal(BidContent(201, 10), "key_total_limit_exceeded")
+    ladder = Ladder(auction_id, [BidContent(201, 10), BidContent(500, 0)])
+    client.replace_ladders(server, [ladder], force=True)
+
+    settlement = client.get_settlement(auction_id, bank.public_key)
+    assert settlement
+    statuses = {bid.bid_id: bid.status for bid in settlement.value.bids}
+    assert statuses == {0: "key_total_limit_exceeded", 1: "valid"}
+    limits = client.get_account_limits(bank.public_key)
+    assert limits
+    assert limits.exposures[0].unused_cents == 300
+    with Client.from_files(cluster.genesis_file, key=server) as own_client:
+        line = own_client.get_credit_line(operator, 70, bank.public_key)
+        assert line == CreditUsage(70, bank.public_key, 900, 500)
+        with pytest.raises(AccessError):
+            own_client.list_credit_lines(operator)
+    assert [it.bidder for it in client.list_credit_lines(operator, 70)] == sorted(bidders)
+
+    def fetch_answer(path: str) -> Any:
+        answer = fetch_json(cluster.endpoints[0], f"/v1/accounts/{path}", cluster.create_token(0))
+        return answer["statement"]["state"]["answer"]
+
+    (own_limits,) = fetch_answer(f"{bank.public_key.hex()}/limits")["account_limits"]
+    assert own_limits["exposures"][0]["outstanding_cents"] == "500"
+    path = f"{operator.hex()}/credit-lines"
+    assert (
+        fetch_answer(f"{path}/70/{bank.public_key.hex()}")["credit_lines"][0]["limit_cents"]
+        == "900"
+    )
+    page = fetch_answer(f"{path}?after_bidder_list=71")["credit_lines"]
+    assert [it["bidder_list"] for it in page] == [71] * 64

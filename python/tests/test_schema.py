@@ -5,7 +5,14 @@ from typing import Any, Literal, get_args, get_origin, get_type_hints
 
 import pytest
 
-from dalton_ledger import Account, EventCertificate, OpenBid, TransactionCertificate
+from dalton_ledger import (
+    Account,
+    AccountLimits,
+    CreditUsage,
+    EventCertificate,
+    OpenBid,
+    TransactionCertificate,
+)
 from dalton_ledger.operations import Operation
 
 from .cluster import Cluster, fetch_json
@@ -46,7 +53,16 @@ def compare_type(annotation: Any, schema: Any, schemas: Any) -> None:
 
 
 @pytest.mark.parametrize(
-    "annotation", [Account, EventCertificate, OpenBid, Operation, TransactionCertificate]
+    "annotation",
+    [
+        Account,
+        AccountLimits,
+        CreditUsage,
+        EventCertificate,
+        OpenBid,
+        Operation,
+        TransactionCertificate,
+    ],
 )
 def test_dataclasses_match_the_rust_types(cluster: Cluster, annotation: Any) -> None:
     schemas = fetch_json(cluster.endpoints[0], "/v1/openapi.json")["components"]["schemas"]

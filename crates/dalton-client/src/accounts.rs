@@ -12,7 +12,7 @@ impl Client {
             return Ok(());
         }
         // The validators that answer first may not have committed a registration that was just certified.
-        self.get_block_at(self.get_cluster_time().await?).await?;
+        self.wait_for_current_block().await?;
         let StateAtHeight { height, value } = self.get_account(account).await?;
         value.map(drop).ok_or(LookupError::UnknownAccount { account, height })
     }

@@ -164,7 +164,7 @@ impl Client {
         if let Some(value) = look_up_value().await? {
             return Ok(Some(value));
         }
-        self.get_block_at(self.get_cluster_time().await?).await?;
+        self.wait_for_current_block().await?;
         look_up_value().await
     }
 
@@ -257,7 +257,7 @@ impl Client {
         auction_id: AuctionId,
         bidder: PublicKey,
     ) -> Result<Vec<OpenBid>, LookupError> {
-        self.get_block_at(self.get_cluster_time().await?).await?;
+        self.wait_for_current_block().await?;
         self.list_open_bids(auction_id, bidder).await
     }
 

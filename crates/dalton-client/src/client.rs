@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dalton_types::{
     Account, AuctionId, AuctionSummary, ChainContext, ClockStatus, ConfigurationChain,
-    DEFAULT_EXPIRY_MS, Height, Operation, PublicKey, ReplicationStatus, Signer, Timestamp,
-    Transaction, TransactionId, ValidatorIndex, ValidatorStatus,
+    DEFAULT_EXPIRY_MS, Height, Operation, PublicKey, ReplicationStatus, RulesVersion, Signer,
+    Timestamp, Transaction, TransactionId, ValidatorIndex, ValidatorStatus,
 };
 use tokio::sync::{Semaphore, broadcast, oneshot};
 use tokio::task::JoinSet;
@@ -41,6 +42,8 @@ pub(crate) struct ClientState {
     in_flight_permits: Arc<Semaphore>,
     pub lookup_timeout: Duration,
     pub clock: Arc<ClusterClock>,
+    /// Set once a verified block has rules version 6 or later.
+    has_rules_version_6: AtomicBool,
     _tasks: JoinSet<()>,
 }
 
@@ -82,6 +85,7 @@ impl Client {
             in_flight_permits: Arc::new(Semaphore::new(config.max_in_flight_count)),
             lookup_timeout: config.lookup_timeout,
             clock,
+            has_rules_version_6: AtomicBool::new(false),
             _tasks: tasks,
         })))
     }
@@ -385,6 +389,30 @@ impl Client {
     /// inside a tokio runtime.
     pub fn stream_blocks(&self, first_height: Height, include_entries: bool) -> BlockStream {
         BlockStream::start(self.0.validators.clone(), first_height, include_entries)
+    }
+
+    /// Waits for a block that closes after this call, so that later lookups reflect what another
+    /// client has just got certified.
+    pub async fn wait_for_current_block(&self) -> Result<(), LookupError> {
+        self.record_rules_version(&self.get_block_at(self.get_cluster_time().await?).await?);
+        Ok(())
+    }
+
+    fn record_rules_version(&self, block: &Block) {
+        let is_reached = block.time_votes.rules_version >= RulesVersion::V6;
+        self.0.has_rules_version_6.fetch_or(is_reached, Ordering::Relaxed);
+    }
+
+    /// Before rules version 6, a validator may run a release that cannot decode the newer queries.
+    pub(crate) async fn require_rules_version_6(
+        &self,
+        feature: &'static str,
+    ) -> Result<(), LookupError> {
+        let is_reached = || self.0.has_rules_version_6.load(Ordering::Relaxed);
+        if !is_reached() {
+            self.record_rules_version(&self.get_block(None, false).await?);
+        }
+        is_reached().then_some(()).ok_or(LookupError::RulesVersionTooLow(feature))
     }
 
     pub(crate) fn get_validators(&self) -> &Arc<Validators> {

@@ -1,9 +1,8 @@
 //! Ladders: all of a bidder's bids in up to 16 auctions, replaced by one transaction.
 
-use dalton_auction::{FinalBid, clear_bids};
 use dalton_sealing::{BidSealer, SealingError};
 use dalton_types::{
-    AuctionId, BidContent, BidSigner, BidderLimits, ChainId, EventStatus, Ladder, LedgerEvent,
+    AuctionId, BidContent, BidSigner, ChainId, EventStatus, Ladder, LedgerEvent,
     MAX_KEYS_PER_ACCOUNT, MAX_LADDERS_PER_TRANSACTION, MAX_TRANSACTION_BYTES, Operation, PublicKey,
     SealedAuction, SkippedLadder, Transaction, TransactionCertificate, TransactionResult,
     get_encoded_size,
@@ -14,8 +13,8 @@ use tokio::time::timeout;
 
 use crate::approvals::{BidDisclosure, LadderDisclosure};
 use crate::protocol::{StateAnswer, StateQuery, StatementCursor, StatementEntry};
-use crate::stored_bids::{compute_ladder_version, has_rules_version_6};
-use crate::{AccountStream, Client, LookupError};
+use crate::stored_bids::compute_ladder_version;
+use crate::{AccountStream, BidLimits, Client, LookupError};
 
 /// At least what a transaction with one signature adds to its operation.
 const ENVELOPE_BYTES: usize = 256;
@@ -31,6 +30,8 @@ pub struct LadderDraft {
     pub version: u32,
     /// Without steps, the ladder withdraws all bids. A step's index is its `bid_id` in the settlement.
     pub steps: Vec<BidContent>,
+    /// Sealing refuses steps beyond them. To send those anyway, set the default.
+    pub limits: BidLimits,
 }
 
 /// The plaintext of a ladder.
@@ -68,10 +69,7 @@ impl LadderDraft {
 
     /// Returns the status that the opening would give each step, funds aside.
     pub fn list_statuses(&self) -> Vec<EventStatus> {
-        let create_bid = |&content| FinalBid { content: Some(content), ..FinalBid::default() };
-        let bids = Vec::from_iter(self.steps.iter().map(create_bid));
-        clear_bids(&self.auction.terms, (&self.auction).into(), &bids, &[BidderLimits::default()])
-            .statuses
+        self.limits.list_statuses(&self.auction, &self.steps)
     }
 
     fn check_steps(&self) -> Result<(), LadderError> {
@@ -154,30 +152,45 @@ pub fn check_ladder_auctions(auction_ids: &[AuctionId]) -> Result<(), LadderErro
 impl Client {
     /// Returns a draft of each ladder, whose version exceeds those of all of the bidder's bids in
     /// its auction. It waits for a block that closes after this call, so that it sees what another
-    /// client has just got certified.
+    /// client has just got certified. `signing_key` selects the key's limits, and is `None` for a proposal.
     pub async fn prepare_ladders(
         &self,
         bidder: PublicKey,
+        signing_key: Option<PublicKey>,
         ladders: Vec<(AuctionId, Vec<BidContent>)>,
     ) -> Result<Vec<LadderDraft>, LookupError> {
         self.0.clock.start_refreshing();
-        let block = self.get_block_at(self.get_cluster_time().await?).await?;
-        if !has_rules_version_6(&block) {
-            return Err(LookupError::RulesVersionTooLow("ladders"));
-        }
+        self.wait_for_current_block().await?;
+        self.require_rules_version_6("ladders").await?;
         let queries = ladders.iter().flat_map(|&(auction_id, _)| {
             [StateQuery::SealedAuction(auction_id), StateQuery::StoredBids { auction_id, bidder }]
         });
-        let (_, answers) = self.query_states(&Vec::from_iter(queries)).await?;
-        let create_draft = |((auction_id, steps), answers): (_, &[StateAnswer; 2])| match answers {
-            [StateAnswer::SealedAuctions(auctions), StateAnswer::StoredBids(bids)]
-                if let Some(&auction) = auctions.first() =>
-            {
-                Ok(LadderDraft { auction, version: compute_ladder_version(bids), steps })
-            }
-            _ => Err(LookupError::UnknownAuction(auction_id)),
+        let queries = Vec::from_iter(queries.chain([StateQuery::AccountLimits(bidder)]));
+        let (_, mut answers) = self.query_states(&queries).await?;
+        let Some(StateAnswer::AccountLimits(mut own_limits)) = answers.pop() else {
+            unreachable!("an honest validator has signed each answer");
         };
-        ladders.into_iter().zip(answers.as_chunks().0).map(create_draft).collect()
+        let own_limits = &own_limits.pop().unwrap_or_default();
+        let create_draft = async |auction_id, steps, answers: &[StateAnswer; 2]| {
+            let [StateAnswer::SealedAuctions(auctions), StateAnswer::StoredBids(bids)] = answers
+            else {
+                unreachable!("an honest validator has signed each answer");
+            };
+            let &auction = auctions.first().ok_or(LookupError::UnknownAuction(auction_id))?;
+            let credit = match auction.terms.bidder_list {
+                Some(number) => {
+                    self.get_credit_line(auction.summary.auctioneer, number, bidder).await?
+                }
+                None => None,
+            };
+            let limits = BidLimits::new(&auction, signing_key, own_limits, credit.as_ref());
+            Ok(LadderDraft { auction, version: compute_ladder_version(bids), steps, limits })
+        };
+        let mut drafts = Vec::new();
+        for ((auction_id, steps), answers) in ladders.into_iter().zip(answers.as_chunks().0) {
+            drafts.push(create_draft(auction_id, steps, answers));
+        }
+        try_join_all(drafts).await
     }
 
     /// Returns the [`crate::approvals::OperationFile::ladder_disclosures`] for the result of

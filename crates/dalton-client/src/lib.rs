@@ -31,6 +31,7 @@ mod http;
 mod http_answer;
 mod keys;
 mod ladders;
+mod limits;
 mod link;
 mod lookup;
 mod misdirection;
@@ -70,6 +71,7 @@ pub use ladders::{
     LadderContent, LadderDraft, LadderError, check_ladder_auctions, seal_ladders,
     seal_proposed_ladders,
 };
+pub use limits::BidLimits;
 pub use node_connection::NodeConnection;
 pub use outcome::*;
 pub use probe::{probe_endpoint, probe_rules_version};

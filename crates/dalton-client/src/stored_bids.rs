@@ -2,12 +2,11 @@
 
 use dalton_sealing::{BidSealer, SealedBid, SealingError};
 use dalton_types::{
-    AuctionId, BidContent, BidSigner, ChainId, OpenBid, PublicKey, RulesVersion, SealedAuction,
-    StoredBid,
+    AuctionId, BidContent, BidSigner, ChainId, OpenBid, PublicKey, SealedAuction, StoredBid,
 };
 
 use crate::approvals::BidDisclosure;
-use crate::protocol::{Block, StateAnswer, StateQuery};
+use crate::protocol::{StateAnswer, StateQuery};
 use crate::{Client, LookupError, StateAtHeight};
 
 /// Returns the lowest version with which a ladder replaces all of `bids`.
@@ -44,11 +43,6 @@ pub fn open_stored_bids(
     Ok(bids.iter().map(open_bid).collect())
 }
 
-/// Before rules version 6, a validator may run a release that cannot decode the newer queries.
-pub(crate) fn has_rules_version_6(block: &Block) -> bool {
-    block.time_votes.rules_version >= RulesVersion::V6
-}
-
 impl Client {
     /// Returns an auction, and at the same height the bidder's bids in it, or none unless it is open.
     /// Before rules version 6, their payloads are empty.
@@ -57,7 +51,8 @@ impl Client {
         auction_id: AuctionId,
         bidder: PublicKey,
     ) -> Result<(StateAtHeight<SealedAuction>, Vec<StoredBid>), LookupError> {
-        if !has_rules_version_6(&self.get_block(None, false).await?) {
+        let result = self.require_rules_version_6("ladders").await;
+        if let Err(LookupError::RulesVersionTooLow(_)) = result {
             let (auction, bids) = self.get_auction_with_bids(auction_id, bidder).await?;
             let convert_bid = |OpenBid { bid_id, version, is_withdrawn }| StoredBid {
                 bid_id: Some(bid_id),
@@ -67,6 +62,7 @@ impl Client {
             };
             return Ok((auction, bids.into_iter().map(convert_bid).collect()));
         }
+        result?;
         let queries =
             [StateQuery::SealedAuction(auction_id), StateQuery::StoredBids { auction_id, bidder }];
         let (height, answers) = self.query_states(&queries).await?;
@@ -82,9 +78,8 @@ impl Client {
         &self,
         bidder: PublicKey,
     ) -> Result<Vec<AuctionId>, LookupError> {
-        if !has_rules_version_6(&self.get_block_at(self.get_cluster_time().await?).await?) {
-            return Err(LookupError::RulesVersionTooLow("ladders"));
-        }
+        self.wait_for_current_block().await?;
+        self.require_rules_version_6("ladders").await?;
         let auctions = self.list_all_sealed_auctions().await?;
         let summaries = auctions.iter().map(|auction| &auction.summary);
         let mut ids = Vec::from_iter(

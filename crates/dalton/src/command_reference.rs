@@ -17,10 +17,10 @@ fn format_argument(argument: &Arg) -> String {
 
 fn format_command(command: &Command, parent_names: &str) -> String {
     let name = format!("{parent_names}{}", command.get_name());
-    if command.has_subcommands() {
-        return iter_subcommands(command)
-            .map(|it| format_command(it, &format!("{name} ")))
-            .collect();
+    let subcommands = iter_subcommands(command).map(|it| format_command(it, &format!("{name} ")));
+    let subcommands = String::from_iter(subcommands);
+    if command.is_subcommand_required_set() {
+        return subcommands;
     }
     let (cluster_arguments, arguments): (Vec<_>, Vec<_>) = command
         .get_arguments()
@@ -30,7 +30,7 @@ fn format_command(command: &Command, parent_names: &str) -> String {
     words.extend(arguments.into_iter().map(format_argument));
     words.extend(cluster_arguments.first().map(|_| "[CLUSTER]".to_owned()));
     let purpose = command.get_about().expect("every command has a description");
-    format!("- {purpose}: `{}`\n", words.join(" "))
+    format!("- {purpose}: `{}`\n{subcommands}", words.join(" "))
 }
 
 fn iter_subcommands(command: &Command) -> impl Iterator<Item = &Command> {

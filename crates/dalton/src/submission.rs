@@ -10,7 +10,8 @@ use dalton_client::approvals::{AuctionProof, BidDisclosure, LadderDisclosure, Op
 use dalton_client::files::{self, CertificateFile};
 use dalton_client::load_signer;
 use dalton_client::{
-    Client, Fanout, Outcome, SubmitOptions, SubmitResult, Undetermined, UndeterminedCause,
+    Client, Fanout, LookupError, Outcome, SubmitOptions, SubmitResult, Undetermined,
+    UndeterminedCause,
 };
 use dalton_types::{
     AccountSigner, AuctionId, AuthorityError, DEFAULT_EXPIRY_MS, MAX_PROPOSAL_LIFETIME_MS,
@@ -235,9 +236,12 @@ impl Session {
     ) -> Result<T> {
         let result = self.interrupts.run_until_signal(lookup).await;
         let result = result.ok_or_else(|| ExitStatus::Interrupted.create_error("interrupted"))?;
-        result
-            .map_err(Into::into)
-            .context("nothing was submitted, because the cluster is unavailable")
+        result.map_err(Into::into).map_err(|error: anyhow::Error| match error.downcast_ref() {
+            Some(LookupError::RulesVersionTooLow(_) | LookupError::Denied(_)) => {
+                error.context("nothing was submitted")
+            }
+            _ => error.context("nothing was submitted, because the cluster is unavailable"),
+        })
     }
 
     pub async fn get_cluster_time(&mut self) -> Result<Timestamp> {

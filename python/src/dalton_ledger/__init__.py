@@ -44,6 +44,7 @@ from .files import (
 )
 from .history import Block, Certified
 from .ladders import Ladder, LadderDraft, OwnBid
+from .limits import AccountLimits, CreditUsage, KeyLimits
 from .loans import Loan, LoanId
 from .outcomes import (
     Committed,
@@ -65,6 +66,7 @@ __all__ = [
     "Account",
     "AccountEntry",
     "AccountKey",
+    "AccountLimits",
     "AccountProfile",
     "AccountStream",
     "AuctionResult",
@@ -80,6 +82,7 @@ __all__ = [
     "Client",
     "CloseOnOutage",
     "Committed",
+    "CreditUsage",
     "DaltonError",
     "Endpoint",
     "EventCertificate",
@@ -88,6 +91,7 @@ __all__ = [
     "ExtendThenCloseOnOutage",
     "FormatError",
     "Genesis",
+    "KeyLimits",
     "Ladder",
     "LadderDraft",
     "Loan",

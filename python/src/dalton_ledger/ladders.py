@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from . import _native
 from .auctions import BidContent, SealedAuction
@@ -10,6 +10,7 @@ from .bids import describe_violation
 from .codec import U32, Bytes32, format_json, from_json
 from .crypto import PrivateKey
 from .errors import FormatError
+from .limits import BidLimits
 from .operations import ReplaceLadders
 
 
@@ -35,6 +36,7 @@ class LadderDraft:
     auction: SealedAuction
     version: U32
     steps: Sequence[BidContent]
+    limits: BidLimits
 
 
 @dataclass(frozen=True)
@@ -57,15 +59,24 @@ def check_steps(drafts: Sequence[LadderDraft]) -> None:
         for step_index, (step, status) in enumerate(zip(draft.steps, statuses, strict=True)):
             if status != "valid":
                 cause = describe_violation(draft.auction.terms.clearing, step, status)
+                if status.startswith(("key_", "credit_", "exposure_")):
+                    cause = f"{status} under the present {draft.limits}; force=True sends it"
                 violations.append(f"ladders[{index}].steps[{step_index}]: {cause}")
     if violations:
         raise FormatError("; ".join(violations))
 
 
 def seal_ladders(
-    key: PrivateKey, chain_id: bytes, drafts: Sequence[LadderDraft], *, is_proposal: bool = False
+    key: PrivateKey,
+    chain_id: bytes,
+    drafts: Sequence[LadderDraft],
+    *,
+    force: bool,
+    is_proposal: bool = False,
 ) -> tuple[ReplaceLadders, object]:
     """Also returns the JSON of a proposal's disclosures."""
+    if force:
+        drafts = [replace(draft, limits=BidLimits()) for draft in drafts]
     check_steps(drafts)
     drafts_json = format_json(drafts, tuple[LadderDraft, ...])
     operation, disclosures = json.loads(

@@ -7,6 +7,7 @@ from .accounts import AccountKey
 from .auctions import AuctionTerms
 from .chain import Roles
 from .codec import U8, U32, U64, Bytes32
+from .limits import KeyLimits
 from .loans import LoanId
 
 
@@ -166,6 +167,31 @@ class SetThreshold:
 
 
 @dataclass(frozen=True)
+class KeyLimitsChange:
+    """`limits` of `None` give a scoped key the defaults, and an owner key none."""
+
+    public_key: Bytes32
+    limits: KeyLimits | None
+
+
+@dataclass(frozen=True)
+class ExposureLimitChange:
+    """A `limit_cents` of `None` removes the limit."""
+
+    auctioneer: Bytes32
+    limit_cents: U64 | None
+
+
+@dataclass(frozen=True)
+class SetLimits:
+    """Changes only the keys and auctioneers that it lists."""
+
+    KIND: ClassVar = "set_limits"
+    keys: tuple[KeyLimitsChange, ...] = ()
+    exposures: tuple[ExposureLimitChange, ...] = ()
+
+
+@dataclass(frozen=True)
 class FreezeAccount:
     KIND: ClassVar = "freeze_account"
     account: Bytes32
@@ -233,6 +259,7 @@ Operation = (
     | RemoveKey
     | RotateKey
     | SetThreshold
+    | SetLimits
     | FreezeAccount
     | UnfreezeAccount
     | SetRoles

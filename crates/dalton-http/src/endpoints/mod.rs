@@ -50,6 +50,11 @@ pub fn create_routes() -> Routes {
             "Its balance at a past time, from an archive";
         add_stream<statements::EntryAnswer> "/v1/accounts/{public_key}/stream" statements::stream_account
             "Each of its transactions and events as it commits";
+        add_get "/v1/accounts/{public_key}/limits" state::get_limits "Its own limits and their use, signed";
+        add_get "/v1/accounts/{public_key}/credit-lines" state::list_credit_lines
+            "A signed page of the credit limits that it has set as an auctioneer, and their use";
+        add_get "/v1/accounts/{public_key}/credit-lines/{bidder_list}/{bidder}" state::get_credit_line
+            "One of them, which the bidder may read too";
         add_get "/v1/money/supply" state::get_money_supply "A signed statement of the money supply, for an issuer or auditor";
         add_get "/v1/market/held-cutoffs" state::list_cutoff_holds "The cutoffs that a halt moves, signed";
         add_get "/v1/upgrade" state::get_upgrade_state "The staged and scheduled releases, signed";

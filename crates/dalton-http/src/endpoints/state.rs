@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use dalton_client_protocol::{AuctionCursor, Query, Reply, SignedStatement, StateQuery, Statement};
-use dalton_types::{AuctionId, Height, LoanId, PublicKey, Signature, Timestamp, ValidatorIndex};
+use dalton_types::{
+    AuctionId, CreditCursor, Height, LoanId, PublicKey, Signature, Timestamp, ValidatorIndex,
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -168,6 +170,57 @@ pub async fn get_profile(
     AccountParameters { public_key, height }: AccountParameters,
 ) -> Result<StatementAnswer, ApiError> {
     adapter.query_state(StateQuery::AccountProfile(public_key), height).await
+}
+
+pub async fn get_limits(
+    adapter: Arc<Adapter>,
+    AccountParameters { public_key, height }: AccountParameters,
+) -> Result<StatementAnswer, ApiError> {
+    adapter.query_state(StateQuery::AccountLimits(public_key), height).await
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreditLinesParameters {
+    /// The auctioneer.
+    public_key: PublicKey,
+    /// Of the last entry of the previous page. Without `after_bidder`, the page starts with this list.
+    after_bidder_list: Option<u32>,
+    after_bidder: Option<PublicKey>,
+    /// The default is the last committed height.
+    height: Option<Height>,
+}
+
+pub async fn list_credit_lines(
+    adapter: Arc<Adapter>,
+    parameters: CreditLinesParameters,
+) -> Result<StatementAnswer, ApiError> {
+    let CreditLinesParameters { public_key, after_bidder_list, after_bidder, height } = parameters;
+    if after_bidder.is_some() && after_bidder_list.is_none() {
+        return Err(ErrorCode::InvalidRequest.with_message("after_bidder needs after_bidder_list"));
+    }
+    let bidder = after_bidder.unwrap_or(PublicKey::ZERO);
+    let after = after_bidder_list.map(|bidder_list| CreditCursor { bidder_list, bidder });
+    adapter.query_state(StateQuery::CreditLines { auctioneer: public_key, after }, height).await
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreditLineParameters {
+    /// The auctioneer.
+    public_key: PublicKey,
+    bidder_list: u32,
+    bidder: PublicKey,
+    /// The default is the last committed height.
+    height: Option<Height>,
+}
+
+pub async fn get_credit_line(
+    adapter: Arc<Adapter>,
+    CreditLineParameters { public_key, bidder_list, bidder, height }: CreditLineParameters,
+) -> Result<StatementAnswer, ApiError> {
+    let query = StateQuery::CreditLine { auctioneer: public_key, bidder_list, bidder };
+    adapter.query_state(query, height).await
 }
 
 #[derive(Deserialize, JsonSchema)]

@@ -6,7 +6,8 @@ use serde_json::json;
 use super::statement::{describe_history_error, handle_history_error, parse_instant};
 use crate::connection::{HistoryArguments, NamedAccount, ReaderArguments, parse_named_account};
 use crate::format::{
-    format_account_key, format_amount, format_roles, format_signed_amount, format_time,
+    add_account_limits, format_account_key, format_amount, format_roles, format_signed_amount,
+    format_text, format_time,
 };
 use crate::input::{parse_new_key, parse_roles};
 use crate::output::{Output, Report, format_field};
@@ -27,7 +28,7 @@ pub enum Command {
     },
     /// Register, name and fund the accounts of a table; repeating it is safe
     Onboard(super::onboard::Arguments),
-    /// Show an account's balance, roles and keys, as signed by a third of the stake
+    /// Show an account's balance, roles, keys and limits, as signed by a third of the stake
     Get {
         /// A public key, or a key file
         #[arg(value_name = "ACCOUNT", value_parser = parse_named_account)]
@@ -44,6 +45,8 @@ pub enum Command {
     Statement(super::statement::Arguments),
     /// Print an account's transactions and ledger events as they commit; --json adds their certificates
     Watch(super::watch::Arguments),
+    /// Limit what a key may bid, and the principal with each auctioneer; the sender must be an owner
+    SetLimits(super::account_limits::Arguments),
     #[command(flatten)]
     Keys(super::account_keys::Command),
     #[command(flatten)]
@@ -58,6 +61,7 @@ impl Command {
                 submission.submit_operation(output, |_| operation).await
             }
             Self::Onboard(arguments) => arguments.run(output).await,
+            Self::SetLimits(arguments) => arguments.run(output).await,
             Self::Keys(command) => command.run(output).await,
             Self::Controls(command) => command.run(output).await,
             Self::Statement(arguments) => arguments.run(output).await,
@@ -110,7 +114,7 @@ async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {
     report.add_field("Balance", format_amount(balance_cents), "balance_cents", balance_cents);
     report.add_field("Roles", format_roles(roles), "roles", roles);
     if let Some(profile) = client.get_account_profile(public_key).await?.value {
-        report.add_field("Name", format!("{:?}", profile.name), "name", &profile.name);
+        report.add_field("Name", format_text(&profile.name), "name", &profile.name);
         report.add_field(
             "State",
             if profile.is_frozen { "FROZEN" } else { "active" },
@@ -131,6 +135,10 @@ async fn get_account(client: &Client, public_key: PublicKey) -> Result<Report> {
             .text
             .extend(profile.keys.iter().map(|key| format_field("Key", format_account_key(key))));
         report.json["keys"] = json!(profile.keys);
+    }
+    match client.get_account_limits(public_key).await {
+        Err(LookupError::RulesVersionTooLow(_)) => {}
+        result => add_account_limits(&mut report, &result?.value.unwrap_or_default()),
     }
     report.add_field("As of block", height, "height", height);
     Ok(report)

@@ -10,7 +10,7 @@ use dalton_types::{Genesis, GenesisValidator, Signer, Stake, ValidatorAddresses,
 use serde_json::json;
 
 use super::genesis::{ChainArguments, describe_genesis};
-use crate::format::{format_amount, format_path, format_roles, format_time};
+use crate::format::{format_amount, format_path, format_roles, format_text, format_time};
 use crate::input::amount::{parse_amount, parse_whole_number};
 use crate::output::{Output, Report, format_field};
 
@@ -165,7 +165,7 @@ fn describe_ceremony(
             (validator, format_amount(validator.bond_cents));
         text += &format_field(
             &format!("Validator {index}"),
-            format!("{name:?}, stake {stake}, bond {bond}"),
+            format!("{}, stake {stake}, bond {bond}", format_text(name)),
         );
         text += &format_field("  Key", validator.public_key);
         text += &format_field(

@@ -3,6 +3,7 @@
 mod account;
 mod account_controls;
 mod account_keys;
+mod account_limits;
 mod approvals;
 mod archive;
 mod archive_node;

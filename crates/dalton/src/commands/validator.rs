@@ -18,6 +18,7 @@ use super::update_check::check_update;
 use crate::connection::{ConnectionArguments, load_newest_checkpoint};
 use crate::format::{
     format_capacity, format_changes, format_path, format_recovery_leaders, format_sealing,
+    format_text,
 };
 use crate::input::amount::parse_amount;
 use crate::input::{parse_public_key, parse_usable_key};
@@ -351,7 +352,7 @@ async fn list_validators(connection: &ConnectionArguments) -> Result<Report> {
     let format_state = |index| {
         let has_index = |key| context.validators.find_index(key) == Some(index);
         let founder = genesis.validators.iter().find(|founder| has_index(&founder.public_key));
-        let name = founder.map(|founder| format!(" ({:?})", founder.name));
+        let name = founder.map(|founder| format!(" ({})", format_text(&founder.name)));
         let release = staged.get(&index).map(|release| format!(", staged {release}"));
         format!(", {}{}{}", states[&index], name.unwrap_or_default(), release.unwrap_or_default())
     };

@@ -5,7 +5,7 @@ use dalton_client::files::{self, AnyCertificate, CertificateFile, FileErrorCause
 use dalton_types::ChainContext;
 
 use crate::connection::load_newest_checkpoint;
-use crate::format::{describe_certificate, describe_event_certificate};
+use crate::format::{describe_certificate, describe_event_certificate, format_text};
 use crate::output::{ExitStatus, Report};
 
 #[derive(clap::Args)]
@@ -37,7 +37,8 @@ pub fn verify_file(path: &Path, genesis_file: &Path) -> Result<Report> {
         ExitStatus::InvalidCertificate.create_error(message)
     })?;
 
-    let verdict = format!("valid for chain {:?} ({})", genesis.chain_name, context.chain_id);
+    let verdict =
+        format!("valid for chain {} ({})", format_text(&genesis.chain_name), context.chain_id);
     report.add_field("Certificate", verdict, "is_valid", true);
     report.json["chain_id"] = serde_json::json!(context.chain_id);
     Ok(report)

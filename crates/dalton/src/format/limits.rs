@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use dalton_types::{ExposureLimitChange, KeyLimits, KeyLimitsChange};
+use dalton_types::{AccountLimits, ExposureLimitChange, KeyLimits, KeyLimitsChange, LimitedKey};
 
 use super::{format_amount, format_field, format_rate};
+use crate::output::Report;
 
 pub fn format_key_limits(limits: &KeyLimits) -> String {
     format!(
@@ -35,4 +36,23 @@ pub fn format_limit_changes(keys: &[KeyLimitsChange], exposures: &[ExposureLimit
         format_field("Exposure", format!("{}: {limit}", auctioneer.to_address()))
     });
     keys.chain(exposures).collect()
+}
+
+pub fn add_account_limits(report: &mut Report, AccountLimits { keys, exposures }: &AccountLimits) {
+    for LimitedKey { public_key, limits, is_default } in keys {
+        let (address, suffix) =
+            (public_key.to_address(), if *is_default { " (default)" } else { "" });
+        let text = format!("{address}: {}{suffix}", format_key_limits(limits));
+        report.text += &format_field("Key limits", text);
+    }
+    report.json["limits"] = serde_json::json!({ "keys": keys, "exposures": exposures });
+    for (index, exposure) in exposures.iter().enumerate() {
+        let unused_cents = exposure.get_unused_cents();
+        let [limit, outstanding, unused] =
+            [exposure.limit_cents, exposure.outstanding_cents, unused_cents].map(format_amount);
+        let address = exposure.auctioneer.to_address();
+        let text = format!("{address}: limit {limit}, outstanding {outstanding}, unused {unused}");
+        report.text += &format_field("Exposure", text);
+        report.json["limits"]["exposures"][index]["unused_cents"] = unused_cents.into();
+    }
 }

@@ -2,7 +2,7 @@
 
 mod accounts;
 mod auctions;
-pub mod limits;
+mod limits;
 mod statements;
 
 use std::path::Path;
@@ -17,6 +17,7 @@ use serde_json::json;
 
 pub use self::accounts::*;
 pub use self::auctions::*;
+pub use self::limits::*;
 pub use self::statements::*;
 use crate::output::{Report, format_field};
 
@@ -67,10 +68,17 @@ pub fn format_time(time_ms: Timestamp) -> String {
     time.map_or_else(|| format!("{time_ms} ms"), |time| format!("{time:.3}"))
 }
 
-/// Quotes text on one line, with escapes for everything that is not printable.
+/// Quotes text on one line, with escapes for everything that is not printable. Unlike `Debug`, it
+/// keeps combining marks, such as the vowel signs of Devanagari.
+pub fn format_text(text: &str) -> String {
+    let parts = Vec::from_iter(text.split('\'').map(|part| part.escape_debug().to_string()));
+    format!("\"{}\"", parts.join("'"))
+}
+
+/// Acts as [`format_text`] for UTF-8.
 pub fn format_bytes(bytes: &[u8]) -> String {
     match str::from_utf8(bytes) {
-        Ok(text) => format!("{text:?}"),
+        Ok(text) => format_text(text),
         Err(_) => format!("0x{}", hex::encode(bytes)),
     }
 }
@@ -414,7 +422,7 @@ pub fn format_operation(operation: &Operation) -> String {
             format_operation(&Operation::RemoveKey { public_key: *old_key })
                 + &format_field("New key", new_key.to_address())
         }
-        Operation::SetLimits { keys, exposures } => limits::format_limit_changes(keys, exposures),
+        Operation::SetLimits { keys, exposures } => format_limit_changes(keys, exposures),
         Operation::SetThreshold { threshold } => format_field("Threshold", threshold),
         Operation::FreezeAccount { account } => format_field("Freeze", account.to_address()),
         Operation::UnfreezeAccount { account, cancels_recovery } => {
@@ -426,8 +434,7 @@ pub fn format_operation(operation: &Operation) -> String {
                 + &format_field("Roles", format_roles(*roles))
         }
         Operation::SetAccountName { account, name } => {
-            format_field("Account", account.to_address())
-                + &format_field("Name", format!("{name:?}"))
+            format_field("Account", account.to_address()) + &format_field("Name", format_text(name))
         }
         Operation::RecoverAccount { account, public_key } => {
             format_field("Recover", account.to_address())
@@ -466,6 +473,12 @@ mod tests {
     fn memo_cannot_add_a_line_or_an_escape_sequence() {
         assert_eq!(format_bytes(b"a\nResult \x1b[2J"), r#""a\nResult \u{1b}[2J""#);
         assert_eq!(format_bytes(b"\x9b2J"), "0x9b324a");
+    }
+
+    #[test]
+    fn text_keeps_combining_marks_but_no_bidirectional_control() {
+        assert_eq!(format_text("उत्तर बैंक d'Or"), "\"उत्तर बैंक d'Or\"");
+        assert_eq!(format_text("a\u{202e}\""), r#""a\u{202e}\"""#);
     }
 
     #[test]

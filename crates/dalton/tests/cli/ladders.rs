@@ -53,7 +53,7 @@ fn a_bank_replaces_8_ladders_of_15_steps_with_one_certificate() {
     let single_bid =
         format!("auction bid --key alice.key --auction {} --amount 1 --rate 1%", ids[0]);
     workspace.run_json(0, &format!("{single_bid} --bid-version 6"));
-    ids.extend(create_auctions(&workspace, 1, "+20s"));
+    ids.extend(create_auctions(&workspace, 1, "+30s"));
     let steps = create_steps(200, STEP_COUNT);
     for (steps, name) in [(&create_steps(100, STEP_COUNT), "old.json"), (&steps, "new.json")] {
         write_sheet(&workspace, &ids, steps);
@@ -199,7 +199,7 @@ fn the_rust_client_amends_8_ladders_without_a_lookup() {
                 .unwrap();
         client.set_default_reader(Arc::new(key.clone()));
         let ladders = ids.iter().map(|&id| (id, create_steps(100, STEP_COUNT))).collect();
-        let mut drafts = client.prepare_ladders(bidder, ladders).await.unwrap();
+        let mut drafts = client.prepare_ladders(bidder, Some(bidder), ladders).await.unwrap();
         let old_operation = seal_ladders(&key, chain_id, &mut drafts).unwrap();
         drafts.iter_mut().for_each(|draft| draft.steps = create_steps(200, STEP_COUNT));
         let new_operation = seal_ladders(&key, chain_id, &mut drafts).unwrap();

@@ -15,6 +15,7 @@ mod demo;
 mod descriptors;
 mod files;
 mod ladders;
+mod limits;
 mod node;
 mod onboarding;
 mod prepared;

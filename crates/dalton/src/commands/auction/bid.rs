@@ -2,18 +2,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use dalton_auction::{CheckOrder, FinalBid, clear_bids};
 use dalton_client::{
-    Bid, Client, LookupError, compute_first_bid_version, seal_bids, seal_proposed_bids,
+    Bid, BidLimits, Client, LookupError, compute_first_bid_version, seal_bids, seal_proposed_bids,
 };
-use dalton_types::{
-    AuctionId, AuctionPhase, AuctionTerms, BidContent, BidderLimits, OpenBid, SealedAuction, Signer,
-};
+use dalton_types::{AuctionId, AuctionPhase, BidContent, OpenBid, SealedAuction, Signer};
 
 use super::amendments::{check_amendments, depends_on_placed_bids, list_remaining_ids};
 use super::ladder::replace_ladders;
 use super::prepared::save_operations;
-use super::rejections::check_statuses;
+use super::rejections::check_bids;
 use crate::connection::wait_for_block_time;
 use crate::format::{format_bid_content, format_deadline, format_phase};
 use crate::input::amount::parse_amount;
@@ -55,6 +52,9 @@ pub struct BidArguments {
     /// sender's ladder; for --ladder, the next after all of its bids]
     #[arg(long, value_name = "NUMBER")]
     bid_version: Option<u32>,
+    /// Send ladders that exceed the key's limits, or the unused credit or exposure
+    #[arg(long, conflicts_with_all = ["amount", "sheet"])]
+    force: bool,
     /// Check and seal the bids, and save to this file for `auction send` instead of sending
     #[arg(long, value_name = "FILE", conflicts_with_all = ["certificate", "broadcast", "propose"])]
     prepare: Option<PathBuf>,
@@ -79,7 +79,7 @@ impl BidArguments {
             output.print_notice(warning);
         }
         let session = self.submission.open_session(output)?;
-        replace_ladders(session, output, &sheet.ladders, self.prepare.as_deref()).await
+        replace_ladders(session, output, &sheet.ladders, self.prepare.as_deref(), self.force).await
     }
 
     async fn send_bids(self, output: Output, auction_id: AuctionId) -> Result<Report> {
@@ -112,14 +112,24 @@ impl BidArguments {
                     result => Ok(result?.1),
                 }
             };
+            let get_own_limits = async {
+                match client.get_account_limits(bidder).await {
+                    Err(LookupError::Denied(_) | LookupError::RulesVersionTooLow(_)) => {
+                        Ok(<_>::default())
+                    }
+                    result => Ok(result?.value.unwrap_or_default()),
+                }
+            };
             tokio::try_join!(
                 find_auction(&client, auction_id, timeout),
                 measure_clock,
                 list_placed_bids,
-                list_stored_bids
+                list_stored_bids,
+                get_own_limits
             )
         };
-        let (auction, safe_lead, placed_bids, stored_bids) = session.run_lookup(lookups).await?;
+        let (auction, safe_lead, placed_bids, stored_bids, own_limits) =
+            session.run_lookup(lookups).await?;
         if !has_versions {
             let rows = sheet.iter_mut().flat_map(|sheet| &mut sheet.rows);
             for bid in rows.map(|row| &mut row.bid).chain(&mut single_bid) {
@@ -140,7 +150,14 @@ impl BidArguments {
             "nothing was submitted: a bid with version {} could not be withdrawn",
             u32::MAX
         );
-        check_bids(&auction.terms, &labels, &bids).context("nothing was submitted")?;
+        let contents =
+            Vec::from_iter(labels.iter().cloned().zip(bids.iter().map(|bid| bid.content)));
+        check_bids(&auction, &BidLimits::default(), &contents).context("nothing was submitted")?;
+        let signing_key = (!session.is_proposing()).then(|| session.key.get_public_key());
+        let limits = BidLimits::new(&auction, signing_key, &own_limits, None);
+        if let Err(error) = check_bids(&auction, &limits, &contents) {
+            output.print_notice(&format!("warning: with the present limits, {error}"));
+        }
         if let Some(sheet) = &sheet {
             check_amendments(sheet, &placed_bids).context("nothing was submitted")?;
             print_sheet_notices(output, sheet, &placed_bids);
@@ -234,13 +251,4 @@ async fn find_auction(
     }
     wait_for_block_time(client, client.get_cluster_time().await?, timeout).await?;
     Ok(client.get_sealed_auction(id).await?.value)
-}
-
-fn check_bids(terms: &AuctionTerms, labels: &[String], bids: &[Bid]) -> Result<()> {
-    terms.validate()?;
-    let create_bid = |bid: &Bid| FinalBid { content: Some(bid.content), ..FinalBid::default() };
-    let final_bids: Vec<_> = bids.iter().map(create_bid).collect();
-    let statuses =
-        clear_bids(terms, CheckOrder::BestRate, &final_bids, &[BidderLimits::default()]).statuses;
-    check_statuses(terms, labels.iter().cloned().zip(bids.iter().map(|bid| bid.content)), statuses)
 }

@@ -38,8 +38,53 @@ pub struct Arguments {
     submission: SubmissionArguments,
 }
 
-impl Arguments {
+/// `auction credit` sets limits, unless it has the subcommand.
+pub enum Command {
+    Set(Arguments),
+    Show(Subcommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Subcommand {
+    /// Show credit limits, the principal that uses them and the rest; a bidder sees only its own
+    Show(super::credit_show::Arguments),
+}
+
+impl clap::Args for Command {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        let command = <Subcommand as clap::Subcommand>::augment_subcommands(command);
+        Arguments::augment_args(command).args_conflicts_with_subcommands(true)
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Self::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for Command {
+    fn from_arg_matches(matches: &clap::ArgMatches) -> Result<Self, clap::Error> {
+        match matches.subcommand() {
+            Some(_) => Subcommand::from_arg_matches(matches).map(Self::Show),
+            None => Arguments::from_arg_matches(matches).map(Self::Set),
+        }
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|command| *self = command)
+    }
+}
+
+impl Command {
     pub async fn run(self, output: Output) -> Result<Report> {
+        match self {
+            Self::Set(arguments) => arguments.run(output).await,
+            Self::Show(Subcommand::Show(arguments)) => arguments.run().await,
+        }
+    }
+}
+
+impl Arguments {
+    async fn run(self, output: Output) -> Result<Report> {
         let Self { bidder_list, limit: mut limits, limits_file, notes, submission } = self;
         if let Some(path) = limits_file {
             let parse_row = |[bidder, limit]: [&str; 2]| {

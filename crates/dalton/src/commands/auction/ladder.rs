@@ -3,34 +3,46 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use dalton_client::{LadderDraft, LookupError, seal_ladders, seal_proposed_ladders};
-use dalton_types::{AuctionPhase, Signer};
+use dalton_client::{BidLimits, LadderDraft, LookupError, seal_ladders, seal_proposed_ladders};
+use dalton_types::{AuctionPhase, BidContent, Signer};
 use serde_json::json;
 
 use super::prepared::save_operations;
-use super::rejections::check_statuses;
+use super::rejections::check_bids;
 use crate::format::{format_deadline, format_ladder, format_phase};
 use crate::input::bid_sheet::SheetLadder;
 use crate::output::{ExitStatus, Output, Report};
 use crate::submission::Session;
 
-/// Sends `ladders`, or saves them to `prepared_path` or as the session's proposal.
+/// Sends `ladders`, or saves them to `prepared_path` or as the session's proposal. `is_forced`
+/// permits steps beyond the sender's present limits.
 pub async fn replace_ladders(
     mut session: Session,
     output: Output,
     ladders: &[SheetLadder],
     prepared_path: Option<&Path>,
+    is_forced: bool,
 ) -> Result<Report> {
     let client = session.client.clone();
     let list_contents = |it: &SheetLadder| it.steps.iter().map(|step| step.bid.content).collect();
     let contents = Vec::from_iter(ladders.iter().map(|it| (it.auction_id, list_contents(it))));
-    let drafts = client.prepare_ladders(session.key.get_account(), contents);
+    let signing_key = (!session.is_proposing()).then(|| session.key.get_public_key());
+    let drafts = client.prepare_ladders(session.key.get_account(), signing_key, contents);
     let lookups = async { tokio::try_join!(drafts, client.measure_safe_lead()) };
     let (mut drafts, safe_lead) =
         session.run_lookup(lookups).await.map_err(describe_lookup_error)?;
     let is_deferred = prepared_path.is_some() || session.is_proposing();
     for (draft, ladder) in drafts.iter_mut().zip(ladders) {
         check_draft(draft, ladder, is_deferred).context("nothing was submitted")?;
+    }
+    for (draft, ladder) in drafts.iter_mut().zip(ladders) {
+        let limits = std::mem::take(&mut draft.limits);
+        match check_bids(&draft.auction, &limits, &list_labelled_steps(ladder)) {
+            Err(error) if is_forced => output.print_notice(&format!("warning: {error}")),
+            result => result.context(
+                "nothing was submitted, because a ladder exceeds a present limit; --force sends it",
+            )?,
+        }
     }
     let descriptions = Vec::from_iter(drafts.iter().map(LadderDraft::get_content));
     let cutoffs = Vec::from_iter(drafts.iter().map(|draft| draft.auction.summary.cutoff_ms));
@@ -58,14 +70,11 @@ pub async fn replace_ladders(
     Ok(report)
 }
 
-pub fn describe_lookup_error(error: anyhow::Error) -> anyhow::Error {
+fn describe_lookup_error(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
         Some(LookupError::UnknownAuction(id)) => ExitStatus::NotFound.create_error(format!(
             "nothing was submitted: the ledger holds no sealed auction {id}"
         )),
-        Some(cause @ (LookupError::RulesVersionTooLow(_) | LookupError::Denied(_))) => {
-            anyhow::anyhow!("nothing was submitted: {cause}")
-        }
         _ => error,
     }
 }
@@ -84,6 +93,9 @@ fn check_draft(draft: &mut LadderDraft, ladder: &SheetLadder, is_deferred: bool)
         ensure!(version < u32::MAX, "version {version} would block every later bid");
         draft.version = version;
     }
-    let steps = ladder.steps.iter().map(|step| (format!("line {}", step.line), step.bid.content));
-    check_statuses(&draft.auction.terms, steps, draft.list_statuses())
+    check_bids(&draft.auction, &BidLimits::default(), &list_labelled_steps(ladder))
+}
+
+fn list_labelled_steps(ladder: &SheetLadder) -> Vec<(String, BidContent)> {
+    ladder.steps.iter().map(|step| (format!("line {}", step.line), step.bid.content)).collect()
 }

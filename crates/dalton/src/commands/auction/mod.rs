@@ -5,6 +5,7 @@ mod clear;
 mod control;
 mod create;
 mod credit;
+mod credit_show;
 mod ladder;
 mod prepared;
 mod rejections;
@@ -35,7 +36,7 @@ pub enum Command {
     /// The sender and the deadline are those of `auction cancel`.
     Postpone(control::PostponeArguments),
     /// Set who may bid in the sender's auctions, and for how much
-    Credit(credit::Arguments),
+    Credit(credit::Command),
     /// Seal and place ladders, one bid or a sheet of single bids, or amend earlier bids
     Bid(bid::BidArguments),
     /// Withdraw one bid or all bids before the cutoff

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use dalton_client::check_ladder_auctions;
 use dalton_types::{AuctionId, MAX_LADDERS_PER_TRANSACTION, Operation, Signer};
 
-use super::ladder::{describe_lookup_error, replace_ladders};
+use super::ladder::replace_ladders;
 use super::prepared::save_operations;
 use crate::input::bid_sheet::SheetLadder;
 use crate::output::{ExitStatus, Output, Report};
@@ -76,8 +76,7 @@ async fn withdraw_all(
 ) -> Result<Report> {
     if auction_ids.is_empty() {
         let (client, bidder) = (session.client.clone(), session.key.get_account());
-        let lookup = session.run_lookup(client.list_auctions_with_bids(bidder)).await;
-        auction_ids = lookup.map_err(describe_lookup_error)?;
+        auction_ids = session.run_lookup(client.list_auctions_with_bids(bidder)).await?;
         let message = "nothing was submitted: the sender has no bid in an open auction";
         ensure!(!auction_ids.is_empty(), ExitStatus::NotFound.create_error(message));
         let ids = Vec::from_iter(auction_ids.iter().map(AuctionId::to_string));
@@ -92,5 +91,5 @@ async fn withdraw_all(
     check_ladder_auctions(&auction_ids).context("nothing was submitted")?;
     let create_ladder = |auction_id| SheetLadder { auction_id, version: None, steps: Vec::new() };
     let ladders = Vec::from_iter(auction_ids.into_iter().map(create_ladder));
-    replace_ladders(session, output, &ladders, prepared_path).await
+    replace_ladders(session, output, &ladders, prepared_path, false).await
 }

@@ -36,7 +36,7 @@ impl EarlierIssues {
         issuer: PublicKey,
         payments: impl Iterator<Item = Payment>,
     ) -> Result<Self> {
-        client.get_block_at(client.get_cluster_time().await?).await?;
+        client.wait_for_current_block().await?;
         let supply = client.get_money_supply().await?;
         let mut unlisted_cents = supply.value.context("the answer has no supply")?.issued_cents;
         let mut references = HashMap::from_iter(payments.map(|payment| (payment, Vec::new())));

@@ -72,6 +72,7 @@ pub fn list_paths(fixture: &Fixture, route: &str, parameters: &[Value]) -> Vec<S
             "opening_balance_cents" | "known_configuration" => return paths,
             "height" | "first_height" => format_all(&fixture.heights),
             "time_ms" | "cursor" | "start_ms" | "skipped_count" | "first_index" => format_all([0]),
+            "bidder_list" => format_all([0]),
             "end_ms" => format_all([u64::MAX]),
             _ if name.starts_with("after") => return paths,
             _ => panic!("parameter {name} of {route} has no values in this test"),
