@@ -13,6 +13,7 @@ from .formats.borsh import FormatError, Reader
 from .formats.certificates import CertifiedHeader, Entry, Header, InclusionProof
 from .formats.events import BlockContent
 from .formats.genesis import Genesis
+from .formats.ladders import get_step_key
 from .formats.requests import BlockQuery, Query, Submit, decode_request
 from .formats.responses import (
     Accepted,
@@ -286,6 +287,11 @@ def add_history(evidence: Evidence, path: Path) -> None:
         elif record.kind == "sealed":
             content = read_bid_content(Reader(record.frame))
             evidence.plaintexts[record.frame[PLAINTEXT_BYTES:]] = content
+        elif record.kind == "ladder":
+            reader = Reader(record.frame)
+            steps, payload = reader.read_list(read_bid_content), reader.read_remainder()
+            for index, step in enumerate(steps):
+                evidence.plaintexts[get_step_key(payload, index)] = step
         elif record.kind == "key":
             key = Ed25519PrivateKey.from_private_bytes(record.frame[32:])
             evidence.account_keys.append((record.frame[:32], key))

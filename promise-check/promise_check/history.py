@@ -16,9 +16,10 @@ OLD_HISTORY_FILE = "old-history.jsonl"
 CLOCK_OFFSET_VARIABLE = "PROMISE_CHECK_CLOCK_OFFSET_MS"
 CLOCK_OFFSET_MS = int(os.environ.get(CLOCK_OFFSET_VARIABLE, "0"))
 
-# The frame of a "sealed" record is a bid's plaintext followed by its payload. That of a "key"
+# The frame of a "sealed" record is a bid's plaintext followed by its payload, and that of a
+# "ladder" record the list of its steps followed by its payload. That of a "key"
 # record is an account of the workload, and the seed of a key that the account may ever have.
-Kind = Literal["connected", "disconnected", "sent", "received", "sealed", "key"]
+Kind = Literal["connected", "disconnected", "sent", "received", "sealed", "ladder", "key"]
 
 
 @dataclass(frozen=True)

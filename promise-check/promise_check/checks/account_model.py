@@ -21,6 +21,7 @@ from ..formats.accounts import (
     Threshold,
     Unfreeze,
 )
+from ..formats.ladders import LadderReplacement
 from ..formats.transactions import Bid, Creation, Repayment, Result, Transaction, Transfer
 from .clearing import permits_auction
 
@@ -84,7 +85,7 @@ class Profile:
         match operation:
             case Transfer(recipient) if scopes.daily_limit_cents is not None:
                 return not scopes.counterparties or recipient in scopes.counterparties
-            case Bid() if scopes.bid:
+            case Bid() | LadderReplacement() if scopes.bid:
                 return not scopes.counterparties or auctioneer in scopes.counterparties
         return scopes.repay and isinstance(operation, Repayment)
 

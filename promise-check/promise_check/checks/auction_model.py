@@ -37,6 +37,7 @@ from ..formats.cutoff_certificates import (
 )
 from ..formats.events import AuctionChange, Event, LoanPayment, Revocation
 from ..formats.genesis import Genesis
+from ..formats.ladders import get_ladder_size, get_step_key
 from ..formats.responses import Block
 from ..formats.signatures import hash_sha256
 from ..formats.transactions import Bid, Postponement, Result, Transaction
@@ -47,6 +48,8 @@ from .grace_model import MAX_GRACE_MS, End, Offer
 from .loan_model import CreditKey, Debt, LoanModel
 from .verdict import Verdict
 
+# The bid_id under which a book holds a bidder's ladder.
+LADDER_ID = -1
 GUARD_MS = 25
 MIN_NOTICE_MS = 2000
 MAX_NOTICE_MS = 31 * 86_400_000
@@ -92,6 +95,8 @@ class Book:
     signers: dict[tuple[bytes, int], frozenset[bytes]] = field(default_factory=dict)
     # The keys for which a bid, and not only a withdrawal, was in time.
     placed_keys: set[tuple[bytes, int]] = field(default_factory=set)
+    # The transaction of each bidder's ladder.
+    ladder_ids: dict[bytes, bytes] = field(default_factory=dict)
     # None unless the cutoff close has a block.
     close_status: CloseStatus | None = None
     unconfirmed_validators: frozenset[int] = frozenset()
@@ -102,8 +107,9 @@ class Book:
     def get_summary(self) -> AuctionSummary:
         is_missed = self.close_status is None and self.closing_height is not None
         close_status = CloseStatus.MISSED if is_missed else self.close_status
+        ladders = (bid.payload or b"" for bid in self.bids.values() if bid.bid_id == LADDER_ID)
         return AuctionSummary(
-            len(self.placed_keys),
+            len(self.placed_keys) + sum(map(get_ladder_size, ladders)),
             self.event_count,
             self.events_hash,
             close_status,
@@ -120,17 +126,26 @@ class Book:
                 self.close_status = limit_close_status(status, self.unconfirmed_validators)
                 self.overloaded_validators = list_overloaded_validators(certificate)
 
+    def find_failure(self, time_ms: int, is_eligible: bool) -> Result | None:
+        if time_ms >= self.cutoff_ms or self.is_finished:
+            return Result.BID_LATE
+        if time_ms < self.open_ms:
+            return Result.BID_BEFORE_OPEN
+        return None if is_eligible else Result.BIDDER_NOT_ELIGIBLE
+
+    def record_event(self, event_id: bytes, result: Result, time_ms: int) -> None:
+        event = event_id + bytes([result]) + encode_integer(time_ms, 8)
+        self.events_hash = hash_sha256(self.events_hash + event)
+        self.event_count += 1
+
     def execute_bid(
         self, transaction: Transaction, bid: Bid, time_ms: int, is_eligible: bool
     ) -> Result:
         key = (transaction.sender, bid.bid_id)
-        if time_ms >= self.cutoff_ms or self.is_finished:
-            result = Result.BID_LATE
-        elif time_ms < self.open_ms:
-            result = Result.BID_BEFORE_OPEN
-        elif not is_eligible:
-            result = Result.BIDDER_NOT_ELIGIBLE
-        elif key in self.bids and self.bids[key].version >= bid.version:
+        earlier = self.bids.get(key), self.bids.get((transaction.sender, LADDER_ID))
+        if failure := self.find_failure(time_ms, is_eligible):
+            result = failure
+        elif any(item and item.version >= bid.version for item in earlier):
             result = Result.STALE_BID_VERSION
         else:
             if bid.payload is not None:
@@ -143,9 +158,7 @@ class Book:
             self.bids.pop(key, None)
             self.bids[key], self.signers[key] = bid, transaction.signers
         if not self.is_finished:
-            event = transaction.id + bytes([result]) + encode_integer(time_ms, 8)
-            self.events_hash = hash_sha256(self.events_hash + event)
-            self.event_count += 1
+            self.record_event(transaction.id, result, time_ms)
         return result
 
 
@@ -289,6 +302,8 @@ class AuctionModel:
         # By auction and validator, the first block that can have dropped a bid in its batch.
         self.first_drop_heights: dict[bytes, dict[int, int]] = defaultdict(dict)
         self.lifecycle, self.awards, self.member_limits = Verdict(), Verdict(), Verdict()
+        # The actual and the expected settlement of each bidder with a ladder.
+        self.ladder_settlements: list[tuple[Settlement | None, Settlement]] = []
         self.lifecycle_counts: Counter[str] = Counter()
         self.status_counts: Counter[str] = Counter()
 
@@ -522,15 +537,16 @@ class AuctionModel:
         self.open_auctions.append(self.auctions[auction_id])
         return Result.APPLIED
 
-    def execute_bid(self, transaction: Transaction, bid: Bid, time_ms: int) -> Result:
-        auction, bidder = self.auctions[bid.auction_id], transaction.sender
-        is_listed = (
+    def is_eligible(self, auction: Auction, bidder: bytes) -> bool:
+        return bidder != auction.auctioneer and (
             auction.terms.bidder_list is None
             or auction.get_credit_key(bidder) in self.credit_limits
         )
-        return auction.book.execute_bid(
-            transaction, bid, time_ms, is_listed and bidder != auction.auctioneer
-        )
+
+    def execute_bid(self, transaction: Transaction, bid: Bid, time_ms: int) -> Result:
+        auction = self.auctions[bid.auction_id]
+        is_eligible = self.is_eligible(auction, transaction.sender)
+        return auction.book.execute_bid(transaction, bid, time_ms, is_eligible)
 
     def revoke_bids(self, bidder: bytes, signer: bytes | None) -> list[Revocation]:
         """Erase the bids of a removed key, or with a `signer` of None those of a frozen account."""
@@ -543,8 +559,11 @@ class AuctionModel:
             if keys := [key for key in own if not signer or signer in book.signers[key]]:
                 book.bids = {key: bid for key, bid in book.bids.items() if key not in keys}
                 book.placed_keys -= set(keys)
-                bid_ids = tuple(bid_id for _, bid_id in keys)
-                revocations.append(Revocation(auction.id, bidder, book.event_count, bid_ids))
+                bid_ids = tuple(bid_id for _, bid_id in keys if bid_id != LADDER_ID)
+                has_ladder = (bidder, LADDER_ID) in keys
+                revocations.append(
+                    Revocation(auction.id, bidder, book.event_count, bid_ids, has_ladder)
+                )
                 book.events_hash = hash_sha256(book.events_hash)
         return revocations
 
@@ -852,6 +871,22 @@ class AuctionModel:
         for refund in refunds:
             self.collection.credit_account(*refund)
 
+    def list_final_bids(self, auction: Auction) -> list[tuple[tuple[bytes, int], Bid]]:
+        """Return the book's entries, with a bid per step. A ladder that does not open gives one."""
+        bids = []
+        for key, bid in auction.book.bids.items():
+            if bid.bid_id != LADDER_ID or not bid.payload:
+                bids.append((key, bid))
+                continue
+            step_keys = (
+                get_step_key(bid.payload, it) for it in range(get_ladder_size(bid.payload))
+            )
+            payloads = [item for item in step_keys if item in self.plaintexts]
+            if not payloads or key[0] in auction.unopened_bidders:
+                payloads = [bid.payload]
+            bids += ((key, replace(bid, bid_id=it[0], payload=it[1])) for it in enumerate(payloads))
+        return bids
+
     def open_bids(self, auction: Auction) -> tuple[AuctionResult, list[Settlement]]:
         """Return the result and the settlements that the recorder's own plaintexts give."""
         outcomes: dict[int, tuple[bytes, BidOutcome]] = {}
@@ -864,7 +899,7 @@ class AuctionModel:
             rank = rank_rate(auction.terms, content.rate_ppm if content else None)
             return rank, bid.bid_id, bid.version
 
-        for position, (key, bid) in sorted(enumerate(auction.book.bids.items()), key=rank_bid):
+        for position, (key, bid) in sorted(enumerate(self.list_final_bids(auction)), key=rank_bid):
             if bid.payload is not None:
                 bidder, content = key[0], self.plaintexts.get(bid.payload)
                 signer, key_status = (bidder, auction.book.signers[key]), None
@@ -992,6 +1027,8 @@ class AuctionModel:
                 self.awards.add_case(found == settlement, message)
                 if settlement and auction.has_own_limits(settlement.bidder):
                     self.member_limits.add_case(found == settlement, message)
+                if settlement and (settlement.bidder, LADDER_ID) in auction.book.bids:
+                    self.ladder_settlements.append((found, settlement))
             for settlement in expected:
                 self.pay_awards(auction, settlement, header.time_ms)
         self.finish_auction(auction)

@@ -8,13 +8,13 @@ from ..faults import Fault
 from ..formats.auctions import Terms
 from ..formats.transactions import (
     Announcement,
-    Bid,
     Cancellation,
     Creation,
     Postponement,
     Result,
     Transaction,
     get_expiry_ms,
+    list_bid_auctions,
 )
 from .auction_model import GUARD_MS
 from .ledger_model import replay_chain
@@ -174,6 +174,13 @@ def list_auction_times(evidence: Evidence) -> dict[bytes, Announcement]:
     return auctions
 
 
+def find_first_auction(auctions: dict[bytes, Announcement], bid: Transaction) -> bytes | None:
+    """Return the auction with the earliest cutoff, if `auctions` has all that `bid` names."""
+    ids = list_bid_auctions(bid.operation)
+    is_known = ids and all(item in auctions for item in ids)
+    return min(ids, key=lambda item: auctions[item].cutoff_ms) if is_known else None
+
+
 def is_valid_until(evidence: Evidence, bid: Transaction, sent_ms: float, cutoff_ms: int) -> bool:
     """Only a bid of the random histories can expire, or lack authority, before its cutoff."""
     start_ms = sent_ms - evidence.tolerance_ms
@@ -192,7 +199,9 @@ def check_timely_inclusion(evidence: Evidence) -> Verdict:
     cutoffs_ms, timely_ids = {}, set()
     for submission in evidence.submissions:
         match submission.content:
-            case Transaction(transaction_id, _, Bid(auction_id)) as bid if auction_id in auctions:
+            case Transaction(transaction_id) as bid if auction_id := find_first_auction(
+                auctions, bid
+            ):
                 times = auctions[auction_id]
                 if not is_valid_until(evidence, bid, submission.sent_ms, times.cutoff_ms):
                     continue

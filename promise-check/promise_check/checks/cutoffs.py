@@ -6,12 +6,13 @@ from ..evidence import Evidence
 from ..formats.auctions import CloseStatus
 from ..formats.cutoff_certificates import compute_close_status, list_unconfirmed_validators
 from ..formats.events import AuctionChange
-from ..formats.transactions import Bid, Transaction
+from ..formats.transactions import Transaction
 from .auction_model import GUARD_MS, limit_close_status
 from .auctions import add_counts
 from .availability import (
     INJECTION_MARGIN_MS,
     SAFE_LEAD_MS,
+    find_first_auction,
     is_valid_until,
     list_auction_times,
     list_healthy_validators,
@@ -101,8 +102,8 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
     confirmed, confirmed_ids = map_confirmed_validators(evidence), set()
     for submission in evidence.submissions:
         match submission.content, submission.accepted_ms:
-            case Transaction(bid_id, _, Bid(auction_id)) as bid, float(time_ms) if (
-                auction_id in auctions
+            case Transaction(bid_id) as bid, float(time_ms) if auction_id := find_first_auction(
+                auctions, bid
             ):
                 cutoff_ms = auctions[auction_id].cutoff_ms
                 if not is_valid_until(evidence, bid, submission.sent_ms, cutoff_ms):

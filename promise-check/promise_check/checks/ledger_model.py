@@ -27,7 +27,15 @@ from ..formats.auctions import (
     VoidReason,
 )
 from ..formats.certificates import Header
-from ..formats.events import AuctionChange, Event, LoanDefault, LoanPayment, Revocation
+from ..formats.events import (
+    AuctionChange,
+    Event,
+    LoanDefault,
+    LoanPayment,
+    Revocation,
+    SkippedLadders,
+)
+from ..formats.ladders import LadderReplacement
 from ..formats.requests import StateQuery
 from ..formats.responses import Block
 from ..formats.statements import AuctionStatement, StateStatement
@@ -45,9 +53,11 @@ from ..formats.transactions import (
     Transaction,
     Transfer,
     get_expiry_ms,
+    list_bid_auctions,
 )
 from .account_model import AccountModel
 from .auction_model import AuctionModel, Book
+from .ladder_model import replace_ladders
 
 AuctionState = tuple[Terms, AuctionSummary, AuctionResult | None]
 # How long before its submission a bid may be dated, beyond the tolerance of the clocks.
@@ -65,6 +75,7 @@ class LedgerModel:
         # By reference, whether it is an issue, the account and the amount.
         self.payments: dict[bytes, tuple[bool, bytes, int]] = {}
         self.revocations: dict[int, list[Revocation]] = defaultdict(list)
+        self.skipped_ladders: set[SkippedLadders] = set()
         # The issued and the redeemed cents.
         self.supply_by_height: dict[int, tuple[int, int]] = {}
         self.accounts = AccountModel(evidence.genesis.recovery_delay_ms)
@@ -78,7 +89,7 @@ class LedgerModel:
             (item.content, item.validator, item.sent_ms)
             for item in evidence.submissions
             if isinstance(item.content, Transaction)
-            and isinstance(item.content.operation, Bid)
+            and list_bid_auctions(item.content.operation)
             and item.content.sender in evidence.random_accounts
             and (item.refusal is None or item.accepted_ms is not None)
         ]
@@ -112,8 +123,9 @@ class LedgerModel:
         return Result.APPLIED
 
     def find_auctioneer(self, transaction: Transaction) -> bytes | None:
-        operation = transaction.operation
-        auction = isinstance(operation, Bid) and self.sealed.auctions.get(operation.auction_id)
+        """A scoped key of the workload sends the ladder of only one auction."""
+        auction_ids = list_bid_auctions(transaction.operation)
+        auction = self.sealed.auctions.get(auction_ids[0]) if auction_ids else None
         return auction.auctioneer if auction else None
 
     def has_lasting_authority(
@@ -153,11 +165,11 @@ class LedgerModel:
             if (
                 sent_ms <= last_sent_ms
                 and header.time_ms <= get_expiry_ms(transaction.id)
-                and isinstance(bid := transaction.operation, Bid)
-                and bid.auction_id in open_ids
+                and (auction_ids := open_ids.intersection(list_bid_auctions(transaction.operation)))
                 and self.may_drop_bid(transaction, header)
             ):
-                self.sealed.first_drop_heights[bid.auction_id].setdefault(validator, header.height)
+                for auction_id in auction_ids:
+                    self.sealed.first_drop_heights[auction_id].setdefault(validator, header.height)
 
     def find_authorized_copy(self, transaction: Transaction, time_ms: int) -> Transaction | None:
         profile = self.accounts.get_profile(transaction.sender)
@@ -236,6 +248,9 @@ class LedgerModel:
                 return self.sealed.execute_bid(transaction, bid, time_ms)
             case Bid():
                 return Result.UNKNOWN_AUCTION
+            case LadderReplacement():
+                result, skipped = replace_ladders(self.sealed, transaction, operation, time_ms)
+                self.skipped_ladders.update([skipped] if skipped else [])
             case Cancellation(auction_id):
                 return self.sealed.cancel_auction(transaction.sender, auction_id)
             case Postponement() as postponement:
@@ -286,7 +301,7 @@ class LedgerModel:
                     auction_id = event.auction_id
                 case LoanPayment(loan) | LoanDefault(loan):
                     auction_id = loan.id.auction_id
-                case Revocation():
+                case Revocation() | SkippedLadders():
                     continue
             if auction_id in self.sealed.auctions:
                 events.append(event)

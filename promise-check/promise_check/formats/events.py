@@ -53,9 +53,18 @@ class Revocation:
     bidder: bytes
     event_count: int
     bid_ids: tuple[int, ...]
+    has_ladder: bool = False
 
 
-Event = AuctionChange | Settlement | LoanPayment | LoanDefault | Revocation
+@dataclass(frozen=True)
+class SkippedLadders:
+    bidder: bytes
+    transaction_id: bytes
+    # The auction and the result of each.
+    causes: tuple[tuple[bytes, int], ...]
+
+
+Event = AuctionChange | Settlement | LoanPayment | LoanDefault | Revocation | SkippedLadders
 
 
 @dataclass(frozen=True)
@@ -97,7 +106,12 @@ def read_event(reader: Reader) -> tuple[bytes, Event | None]:
         case 10:
             auction_id, bidder, event_count = reader.read_fields("32s32sQ")
             bid_ids = tuple(reader.read_list(lambda item: item.read_integer(4)))
-            event = Revocation(auction_id, bidder, event_count, bid_ids)
+            has_ladder, event_count = divmod(event_count, 2**63)
+            event = Revocation(auction_id, bidder, event_count, bid_ids, bool(has_ladder))
+        case 11:
+            bidder, transaction_id = reader.read_fields("32s40s")
+            causes = reader.read_list(lambda item: (item.read_array(32), item.read_integer(1)))
+            event = SkippedLadders(bidder, transaction_id, causes)
         case tag:
             raise FormatError(f"unknown event tag {tag}")
     return reader.data[start : reader.offset], event

@@ -1,6 +1,7 @@
 """Client transactions: signing, decoding, and the refusal that invalid bytes must get."""
 
 import os
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum
 
@@ -16,6 +17,7 @@ from .borsh import (
     encode_option,
     require_condition,
 )
+from .ladders import LADDERS_TAG, LadderReplacement, encode_replacement, read_replacement, read_root
 from .signatures import create_message, get_public_key, hash_sha256, is_signature_valid
 
 MAX_TRANSACTION_BYTES = 16 * 1024
@@ -47,6 +49,7 @@ class Result(IntEnum):
     UNKNOWN_LOAN = 28
     LOAN_ALREADY_REPAID = 29
     INVALID_REPAYMENT = 30
+    LIMIT_EXCEEDED = 13
     MISSING_RESERVE_RATE = 33
     WITHDRAWAL_BEFORE_BID = 34
     LOAN_IN_COLLECTION = 35
@@ -152,6 +155,7 @@ Operation = (
     | Registration
     | Announcement
     | Bid
+    | LadderReplacement
     | Creation
     | CreditLimits
     | Repayment
@@ -186,9 +190,24 @@ def count_body_bytes(encoding: bytes) -> int:
     return len(encoding) - SIGNATURE_BYTES
 
 
+def list_bid_auctions(operation: Operation) -> list[bytes]:
+    if isinstance(operation, LadderReplacement):
+        return [ladder.auction_id for ladder in operation.ladders]
+    return [operation.auction_id] if isinstance(operation, Bid) else []
+
+
+def get_signed_bytes(body: bytes) -> bytes:
+    """Replace the ladders of a body by their root."""
+    with suppress(FormatError):
+        root = read_root(reader := Reader(body[OPERATION_OFFSET:]))
+        reader.require_end()
+        return body[:OPERATION_OFFSET] + bytes([LADDERS_TAG]) + root
+    return body
+
+
 def compute_id(encoding: bytes) -> bytes:
     expiry = encoding[EXPIRY_OFFSET:OPERATION_OFFSET]
-    return expiry[::-1] + hash_sha256(encoding[: count_body_bytes(encoding)])
+    return expiry[::-1] + hash_sha256(get_signed_bytes(encoding[: count_body_bytes(encoding)]))
 
 
 def encode_operation(operation: Operation) -> bytes:
@@ -204,6 +223,8 @@ def encode_operation(operation: Operation) -> bytes:
             if payload is None:
                 return b"\x0a" + auction_id + numbers
             return b"\3" + auction_id + numbers + encode_bytes(payload)
+        case LadderReplacement():
+            return encode_replacement(operation)
         case Creation(terms):
             return b"\x09" + encode_terms(terms)
         case CreditLimits(bidder_list, limits):
@@ -249,6 +270,8 @@ def read_operation(reader: Reader) -> Operation:
             operation = Cancellation(reader.read_array(32))
         case 19:
             operation = Postponement(reader.read_array(32), reader.read_integer(8))
+        case tag if tag == LADDERS_TAG:
+            operation = read_replacement(reader)
         case tag:
             operation = read_account_operation(tag, reader)
     return operation
@@ -259,11 +282,11 @@ def sign_transaction(
 ) -> bytes:
     body = bytes([version]) + chain_id + get_public_key(key) + os.urandom(16)
     body += encode_integer(expiry_ms, 8) + encode_operation(operation)
-    return body + key.sign(create_message("tx", body))
+    return body + key.sign(create_message("tx", get_signed_bytes(body)))
 
 
 def encode_proposal(body: bytes, expiry: bytes) -> bytes:
-    return body[1:EXPIRY_OFFSET] + expiry + body[OPERATION_OFFSET:]
+    return body[1:EXPIRY_OFFSET] + expiry + get_signed_bytes(body)[OPERATION_OFFSET:]
 
 
 def sign_jointly(
@@ -271,7 +294,7 @@ def sign_jointly(
 ) -> bytes:
     """`fields` is a body without its version."""
     body, expiry = bytes([KEYED_VERSION]) + fields, b""
-    message = create_message("tx", body)
+    message = create_message("tx", get_signed_bytes(body))
     if proposal_expiry_ms is not None:
         body, expiry = bytes([APPROVED_VERSION]) + fields, encode_integer(proposal_expiry_ms, 8)
         message = create_message("owner", encode_proposal(body, expiry))
@@ -308,7 +331,11 @@ def decode_transaction(encoding: bytes, chain_id: bytes) -> Transaction | Refusa
         return Refusal.VERSION
     if actual_chain_id != chain_id:
         return Refusal.CHAIN
-    message = create_message("owner", proposal) if proposal else create_message("tx", body)
+    message = (
+        create_message("owner", proposal)
+        if proposal
+        else create_message("tx", get_signed_bytes(body))
+    )
     if not all(is_signature_valid(key, message, signatures[key]) for key in signatures):
         return Refusal.SIGNATURE
     return Transaction(compute_id(encoding), sender, operation, frozenset(signatures), proposal)

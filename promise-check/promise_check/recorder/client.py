@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ..formats.auctions import Loan, LoanId, SealedAuction
 from ..formats.certificates import Entry
+from ..formats.ladders import LadderReplacement
 from ..formats.requests import StateQuery, StatusQuery, Submit
 from ..formats.responses import Status
 from ..formats.signatures import get_public_key
@@ -76,7 +77,9 @@ class Client:
                 del self.result_futures[transaction_id]
                 return None
 
-    async def submit_bid(self, bid: Bid, key: Ed25519PrivateKey | None = None) -> None:
+    async def submit_bid(
+        self, bid: Bid | LadderReplacement, key: Ed25519PrivateKey | None = None
+    ) -> None:
         """With one recipient, no second copy hides the loss of an accepted bid."""
         transaction = self.sign_operation(bid, key=key)
         await self.submit_transaction(transaction, fanout=random.choice((1, 3)))

@@ -34,6 +34,7 @@ from ..formats.accounts import (
 )
 from ..formats.auctions import BidContent, SealedAuction, encode_plaintext
 from ..formats.borsh import encode_integer
+from ..formats.ladders import LadderReplacement
 from ..formats.signatures import get_public_key
 from ..formats.transactions import (
     Bid,
@@ -54,6 +55,7 @@ from .sealed_auctions import (
     SealedAuctionWorkload,
     choose_terms,
     create_sealer,
+    seal_ladder,
 )
 
 ACCOUNT_COUNT = 3
@@ -63,6 +65,7 @@ STEP_INTERVAL_MS = 40
 STEPS_PER_LIMIT_STEP = 10
 NOTICES_MS = (6500, 9000)
 LIFETIME_MS = 2500
+LADDER_SHARE = 0.2
 FUNDING_CENTS = 20 * LOT_CENTS
 PROPOSAL_EXPIRY_STEP_MS = 30_000
 # The second transaction of a proposal expires a step later, and the readback waits for that.
@@ -73,6 +76,7 @@ class AccountHistory:
     def __init__(self, seed: int, operator: Client, sealed: SealedAuctionWorkload) -> None:
         self.random, self.operator, self.sealed = Random(seed), operator, sealed
         self.limit_random = Random(f"limits {seed}")
+        self.ladder_random = Random(f"ladders {seed}")
         keys = [Ed25519PrivateKey.generate() for _ in range(ACCOUNT_COUNT * KEY_COUNT)]
         self.private_keys = {get_public_key(key): key for key in keys}
         pools = (list(self.private_keys)[index::ACCOUNT_COUNT] for index in range(ACCOUNT_COUNT))
@@ -145,6 +149,17 @@ class AccountHistory:
             self.operator.connections[0].history.write_record("sealed", 0, 0, plaintext + payload)
         return Bid(auction.id, bid.bid_id, bid.version, payload)
 
+    def convert_to_ladder(
+        self, sender: bytes, bid: Bid, auctions: list[SealedAuction]
+    ) -> LadderReplacement:
+        auction = next(item for item in auctions if item.id == bid.auction_id)
+        sealer = create_sealer(self.private_keys[sender], self.operator.chain_id, auction)
+        rates_ppm = () if bid.payload is None else (0, -RATE_TICK_PPM, RATE_TICK_PPM)
+        steps = [BidContent(LOT_CENTS, rate_ppm) for rate_ppm in rates_ppm]
+        history = self.operator.connections[0].history
+        ladder = seal_ladder(history, sealer, auction.id, bid.version, steps)
+        return LadderReplacement(os.urandom(32), (ladder,))
+
     def predict_effect(self, transaction: Transaction, time_ms: int) -> None:
         profile, operation = self.model.get_profile(transaction.sender), transaction.operation
         if isinstance(operation, KeyOperation) and profile.has_authority(transaction, None):
@@ -164,6 +179,8 @@ class AccountHistory:
         if isinstance(operation, Bid):
             operation = self.seal_bid(sender, operation, self.random.choice(auctions))
         signers = self.choose_signers(sender, operation)
+        if isinstance(operation, Bid) and self.ladder_random.random() < LADDER_SHARE:
+            operation = self.convert_to_ladder(sender, operation, auctions)
         transaction = Transaction(b"", sender, operation, frozenset(signers))
         keys = [self.private_keys[key] for key in signers]
         if signers == [sender] and self.choose_flag(0.5):

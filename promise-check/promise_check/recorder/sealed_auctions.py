@@ -19,6 +19,7 @@ from ..formats.auctions import (
     Terms,
     encode_plaintext,
 )
+from ..formats.ladders import Ladder, LadderReplacement, encode_ladder_plaintext, encode_steps
 from ..formats.transactions import (
     Bid,
     Cancellation,
@@ -29,7 +30,7 @@ from ..formats.transactions import (
     Result,
     compute_id,
 )
-from ..history import get_time_ms
+from ..history import HistoryWriter, get_time_ms
 from .client import Client
 
 AUCTION_INTERVAL_S = 0.9
@@ -41,6 +42,7 @@ RATE_TICK_PPM = 400_000_000
 BIDDER_LIST = 1
 CREDIT_LIMIT_CENTS = 200 * LOT_CENTS
 BID_LEADS_MS = (3000, *range(2000, 250, -70), 150, 75, 40, 25, 10, 0, -10, -60, -300, -1500)
+LADDER_LEADS_MS = (2200, 1400, 700, 300, 30, -100)
 REPAYMENT_COUNT = 5
 # Cancellations and postponements race their deadline of 2 s before the cutoff.
 CONTROL_LEADS_MS = (1900, 2700)
@@ -101,11 +103,24 @@ def create_sealer(key: Ed25519PrivateKey, chain_id: bytes, auction: SealedAuctio
     return BidSealer(SigningKey(key.private_bytes_raw()), chain_id, auction.id, auction.sealing_key)
 
 
+def seal_ladder(
+    history: HistoryWriter,
+    sealer: BidSealer,
+    auction_id: bytes,
+    version: int,
+    steps: list[BidContent],
+) -> Ladder:
+    payload = sealer.seal_ladder(version, encode_ladder_plaintext(steps)) if steps else b""
+    history.write_record("ladder", 0, 0, encode_steps(steps) + payload)
+    return Ladder(auction_id, version, payload)
+
+
 class SealedAuctionWorkload:
     def __init__(self, clients: list[Client], auctioneer: Client) -> None:
         self.clients = clients
         self.auctioneer = auctioneer
         self.auction_ids: deque[bytes] = deque(maxlen=12)
+        self.recent_auctions: deque[SealedAuction] = deque(maxlen=5)
         self.borrowing_ids: list[bytes] = []
         # These accounts only lend, and use the connections of `clients`.
         self.extra_bidder_keys = [Ed25519PrivateKey.generate() for _ in range(EXTRA_BIDDER_COUNT)]
@@ -129,6 +144,29 @@ class SealedAuctionWorkload:
         await asyncio.sleep((auction.terms.cutoff_ms - lead_ms - get_time_ms()) / 1000)
         bid = Bid(auction.id, bid_id, version, payload)
         await client.submit_bid(bid, key)
+
+    async def send_ladders(self, auction: SealedAuction, lead_ms: int) -> None:
+        """The other auctions can be late or not open, and versions collide with those of bids."""
+        await asyncio.sleep((auction.terms.cutoff_ms - lead_ms - 100 - get_time_ms()) / 1000)
+        client, ladders = random.choice(self.clients), []
+        others = [
+            item for item in self.recent_auctions if item != auction and random.random() < 0.25
+        ]
+        for item in [auction, *others]:
+            # 17 steps are padded to more than the terms permit.
+            (step_count,) = random.choices((0, 1, 3, 6, 17), (6, 4, 6, 4, 1))
+            steps, version = [choose_content() for _ in range(step_count)], random.randrange(4)
+            sealer = create_sealer(client.key, client.chain_id, item)
+            if steps and random.random() < 0.05:
+                # A payload that is sealed for another version must be malformed.
+                payload = sealer.seal_ladder(version + 1, encode_ladder_plaintext(steps))
+                ladders.append(Ladder(item.id, version, payload))
+            else:
+                history = client.connections[0].history
+                ladders.append(seal_ladder(history, sealer, item.id, version, steps))
+        random.shuffle(ladders)
+        await asyncio.sleep((auction.terms.cutoff_ms - lead_ms - get_time_ms()) / 1000)
+        await client.submit_bid(LadderReplacement(os.urandom(32), tuple(ladders)))
 
     async def send_repayment(self, auction: SealedAuction) -> None:
         time_ms = random.uniform(auction.terms.cutoff_ms + 500, auction.terms.maturity_ms + 3000)
@@ -184,6 +222,7 @@ class SealedAuctionWorkload:
             return
         if not auction.terms.is_auctioneer_lending:
             self.borrowing_ids.append(auction.id)
+        self.recent_auctions.append(auction)
         bids: list[tuple[int, Ed25519PrivateKey | None]] = [(item, None) for item in BID_LEADS_MS]
         if not auction.terms.is_auctioneer_lending and random.random() < LARGE_AUCTION_PROBABILITY:
             bids += ((EXTRA_BIDDER_LEAD_MS, key) for key in self.extra_bidder_keys)
@@ -191,6 +230,8 @@ class SealedAuctionWorkload:
             for _ in range(random.choice((0, 0, 1, 2))):
                 group.create_task(self.send_control(auction))
             group.create_task(self.send_limits(auction))
+            for lead_ms in LADDER_LEADS_MS:
+                group.create_task(self.send_ladders(auction, lead_ms))
             for _ in range(REPAYMENT_COUNT):
                 group.create_task(self.send_repayment(auction))
             for lead_ms, key in bids:
