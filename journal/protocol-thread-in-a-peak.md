@@ -28,18 +28,20 @@ Times are ms of one validator's thread in the 600 ms before the cutoff, unless s
 | The benchmark's recorder uses hash maps | The recorder | 16 | 12 |
 | **All** | Mean validator; gateway's entry validator; leader | 395; 430; 491 | 309; 350; 396 |
 
+Under the CPU model, the busiest 100 ms of `scenarios/tests/peaks/cpu-model.toml` fell from 68 to 61%.
+
 The profiled builds flushed every 25 ms at any load. That now needs over 32 KiB of uncommitted bids, so that a light load keeps its time for repairs.
 
 ## On machines
 
-64 eight-core machines with IFMA, one run per figure. The new build lacked the second row above, and its clients used TLS.
+64 eight-core machines with IFMA, one run per figure. The new build had all of these changes, and its clients used TLS. These processors are faster than those of the problem above.
 
 | MTU | Worst second's p99, ms: 0.6.0 | New | Protocol thread within 1 s of the cutoff, mean / busiest cores: 0.6.0 | New |
 | --- | --- | --- | --- | --- |
 | 8,500 | 741 | 710 | 0.39 / 0.58 | 0.32 / 0.44 |
 | 1,500 | 2,097 | 1,065; 1,061 | 0.44 / 0.86 | 0.43 / 0.72 |
 
-**The targets of 650 and 700 ms are missed.** The thread's profile is now flat: 9% copies, about 13% signatures, 7% BLAKE3.
+**The targets of 650 and 700 ms are missed.** The thread's profile is now flat: 9% copies, about 15% signatures, 7% BLAKE3.
 
 - At an MTU of 1,500 batches arrive 200 to 450 ms after their block's time, against 55. The busiest senders reach 110 to 155 MB/s, their network threads up to a whole core, and their interfaces drop up to 8,000 packets. Only fewer bytes help there.
 - At 8,500 the cutoff's proposal is 55 ms later than the others, because its certificate waits for the most distant vote.
@@ -55,7 +57,7 @@ The default reserve is now 768 MiB instead of 320. Clearing new pages then took 
 | --- | --- |
 | Grouping alone removes two thirds of the signatures' time | It removed 28%. Each reliable copy, each verification result and each 512 KiB ended the group |
 | No reliable copy of small batches | Not tried again: [without it bids missed their close](bug-late-bids-after-restart.md) under heavy loss. The copies are 15% of the bid batches, nearly all in the last 300 ms |
-| A longer flush delay halves the batches | It saves 14%. Regular flushes take the bids too, and an owner with 10 KiB of them keeps 10 ms, because [larger bursts overflow short queues](bid-bursts.md). The pauses add 700 announcements of a last chunk |
+| A longer flush delay halves the batches | It saves 14%. Regular flushes take the bids too, and an owner with 10 KiB of them keeps 10 ms, because [larger bursts overflow short queues](bid-bursts.md). The pauses add 400 announcements of a last chunk |
 | The leader expands each distinct list once | Not built. Votes from different regions list different batches, and the checksum and the signature cover a whole list. A cache per id would save at most the 13 ms of lookups |
 | Signing with the IFMA library | 7.8 µs with IFMA, and not measured without. It is an alpha release, and AWS-LC needs no IFMA |
 | A key cache of 262,144 slots | With a million senders and Zipf 1.0 it hits 80% instead of 64%. By arithmetic that saves 0.7 of 18 µs, for 46 MB |
