@@ -137,13 +137,7 @@ impl BlockVotes {
     }
 
     pub fn find_cutoff_close(&self, context: &ChainContext) -> Option<CutoffClose> {
-        let certificate = self.find_deciding_certificate(context)?;
-        Some(CutoffClose {
-            close_ms: certificate.close_ms,
-            status: certificate.get_status(context, self.rules_version),
-            unconfirmed_validators: certificate.list_unconfirmed_validators(context),
-            overloaded_validators: certificate.list_overloaded_validators(),
-        })
+        self.cutoff_certificates.last()?.find_close(context, self.rules_version)
     }
 }
 

@@ -129,6 +129,7 @@ class SealedAuction:
     phase: int
     result: AuctionResult | None
     void_reason: int | None
+    extension_count: int
 
 
 @dataclass(frozen=True)
@@ -284,9 +285,9 @@ def read_sealed_auction(reader: Reader) -> SealedAuction:
         result = AuctionResult(reader.read_option("i"), *reader.read_fields("QBIIIQ"))
     elif phase == Phase.VOIDED:
         reason = reader.read_integer(1)
-    reader.read_array(4 + 8)  # extension_count, last_activity_height
+    extension_count, _ = reader.read_fields("IQ")  # last_activity_height
     return SealedAuction(
-        auction_id, summary, terms, sealing_key, opening_key, phase, result, reason
+        auction_id, summary, terms, sealing_key, opening_key, phase, result, reason, extension_count
     )
 
 

@@ -185,7 +185,8 @@ impl Cluster {
     }
 
     fn derive_close(&self, certificate: CutoffCertificate) -> (CloseStatus, Vec<BatchId>) {
-        let status = certificate.get_status(&self.chain.context, RulesVersion::CURRENT);
+        let status =
+            certificate.get_status(&self.chain.context, RulesVersion::CURRENT, CountedVotes::All);
         let quorum = TimeVoteSet::pack(&self.chain.sign_time_votes(GENESIS_TIME_MS, CLOSE_MS, &[]));
         let votes = BlockVotes { cutoff_certificates: vec![certificate], ..quorum.into() };
         (status, Derivation::from_block_votes(&self.chain.context, &votes).supported_batches)
@@ -216,7 +217,10 @@ fn an_owner_is_unconfirmed_if_its_bid_reached_at_most_f_stake() {
         BYZANTINE.iter().for_each(|&voter| cluster.send_byzantine_vote(voter, 0, &[]));
         let (mut certificate, context) =
             (cluster.run_exchange(10).unwrap(), &cluster.chain.context);
-        assert_eq!(certificate.get_status(context, RulesVersion::CURRENT), status);
+        assert_eq!(
+            certificate.get_status(context, RulesVersion::CURRENT, CountedVotes::All),
+            status
+        );
         assert_eq!(certificate.list_unconfirmed_validators(context), unconfirmed);
         let flagged = BidStatement { is_overloaded: true, ..certificate.bid_statements[1] };
         for statement in [flagged, BidStatement::from_last_slot(Timestamp(0))] {

@@ -35,6 +35,7 @@ use dalton_types::{
     Timestamp, ValidatorIndex, Vote, VoteTarget,
 };
 
+pub use self::closing::CloseVote;
 use self::execution_job::RunningExecution;
 pub use self::handover::Handover;
 use self::load::Backlog;

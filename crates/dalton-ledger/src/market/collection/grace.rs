@@ -106,7 +106,9 @@ impl Grace {
     pub fn record_cancellation(&mut self, id: AuctionId, time_ms: Timestamp) {
         self.replaced_cutoffs.remove(&id);
         let first_key = (id, GraceEnd { time_ms: time_ms.add_ms(1), is_postponement: false });
-        if let Some(key) = self.offers.find_first_key(first_key..).filter(|key| key.0 == id) {
+        // A restarted extension has two offers that end in the future.
+        let keys = self.offers.range(first_key..).map(|(key, _)| *key);
+        for key in Vec::from_iter(keys.take_while(|key| key.0 == id)) {
             self.offers[&key].last_ms = time_ms;
         }
     }
