@@ -33,6 +33,19 @@ the audit could only take them from the same certified event. The unused exposur
 
 A creation beyond a key's limits lacks authority instead of having a result, because a result would also be that of a copy with other signers.
 
+## Cost
+
+`measure_auctions --bidders 1000 --bids-per-bidder 100 --ladders`, release build without LTO, thread CPU time on a shared AMD EPYC host, 15 alternating runs.
+Each figure is the median of the runs, and then their range. All three rows have the larger `FinalBid`, whose own cost was not measured.
+
+| Variant | The block that ranks 100,000 bids, ms | A block of the maturity, ms |
+| --- | --- | --- |
+| Ledger order, and no sum per bidder and auctioneer | 56 (18 to 59) | 0.96 (0.95 to 0.97) |
+| One sort by bidder and rate, which is what remains | 64 (28 to 70) | 1.01 (1.00 to 1.07) |
+| One list per bidder, each sorted | 72 (24 to 81) | 1.01 (1.00 to 1.03) |
+
+The guess that many small sorts would beat one large sort was not confirmed.
+
 ## The encoding of the parameters
 
 Each of four added parameters had taken a sentinel value. Writing every new chain in a plain version 2 would have changed each chain id, and with it the leader order

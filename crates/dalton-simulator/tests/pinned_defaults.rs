@@ -15,7 +15,7 @@ fn omitted_keys_keep_their_values() {
     );
     // The chain id, and so the order of the leaders, depends on these bytes.
     assert_eq!(encode(&parameters), encode(&(150_u64, 4_u32 << 20, 1024_u64)));
-    assert!(validators.verify_all_signatures);
+    assert!(validators.verify_all_signatures && !load.private_reads);
     assert_eq!((validators.max_execution_ms, validators.fsync_latency_ms), (0.0, 0.0));
     assert_eq!((validators.bandwidth_mbit_per_s, validators.egress_queue_ms), (None, 100.0));
     assert_eq!((validators.cpu_slowdown, validators.packets_per_s), (0.0, None));
