@@ -1,10 +1,14 @@
 """Ladders, on a cluster with private reads."""
 
 import json
+import os
 import pickle
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from http.client import HTTPConnection
+from itertools import product
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -30,6 +34,7 @@ from dalton_ledger import (
     Roles,
     Scopes,
     SkippedLaddersError,
+    Transaction,
     TransactionError,
 )
 from dalton_ledger.events import SkippedLadder
@@ -43,7 +48,7 @@ from dalton_ledger.operations import (
     SetThreshold,
 )
 
-from .cluster import DAY_MS, Cluster, create_terms, fetch_json
+from .cluster import DAY_MS, Cluster, create_terms, fetch_json, start_cluster
 
 
 def create_steps(first_cents: int, count: int = 15) -> tuple[BidContent, ...]:
@@ -59,12 +64,16 @@ def create_auctions(cluster: Cluster, client: Client, count: int) -> list[bytes]
     return [first_id] + [transaction.id[-32:] for transaction in transactions]
 
 
-@pytest.fixture
-def bank(cluster: Cluster, client: Client) -> PrivateKey:
+def create_bank(cluster: Cluster, client: Client) -> PrivateKey:
     key = PrivateKey.generate()
     client.execute_operation(cluster.operator, RegisterAccount(key.public_key, Roles()))
     client.send_transfer(cluster.bob, key.public_key, amount_cents=100_000)
     return key
+
+
+@pytest.fixture
+def bank(cluster: Cluster, client: Client) -> PrivateKey:
+    return create_bank(cluster, client)
 
 
 def test_a_bank_replaces_8_ladders_of_15_steps(
@@ -256,3 +265,41 @@ def test_a_ladder_beyond_a_limit_needs_force(
     )
     page = fetch_answer(f"{path}?after_bidder_list=71")["credit_lines"]
     assert [it["bidder_list"] for it in page] == [71] * 64
+
+
+def test_every_lead_leaves_all_old_steps_or_all_new(tmp_path: Path) -> None:
+    leads_ms = range(300, -1, -25)
+    with (
+        start_cluster(tmp_path) as cluster,
+        Client.from_files(cluster.genesis_file, key=cluster.reader) as client,
+        ThreadPoolExecutor(len(leads_ms)) as executor,
+    ):
+        create_auctions(cluster, client, 1)
+        banks = list(executor.map(lambda _: create_bank(cluster, client), leads_ms))
+        terms = create_terms(client.get_time_ms() + 30_000, lot_cents=1, max_bids_per_bidder=15)
+        ids = list(executor.map(lambda _: client.create_auction(cluster.operator, terms), range(8)))
+
+        def prepare_amendment(bank: PrivateKey) -> Transaction:
+            client.replace_ladders(bank, [Ladder(id, create_steps(100)) for id in ids])
+            ladders = [Ladder(id, create_steps(200)) for id in ids]
+            return client.seal_ladders(bank, ladders, send_at_ms=terms.clearing.cutoff_ms)
+
+        def send_amendment(transaction: Transaction, lead_ms: int) -> bool:
+            time.sleep(max(0, (terms.clearing.cutoff_ms - lead_ms) / 1000 - time.time()))
+            (outcome,) = client.submit_transactions([transaction])
+            assert isinstance(outcome, Committed)
+            return outcome.is_success
+
+        amendments = list(executor.map(prepare_amendment, banks))
+        os.kill(cluster.pids[1], signal.SIGSTOP)
+        try:
+            successes = list(executor.map(send_amendment, amendments, leads_ms))
+            for auction_id in ids:
+                client.wait_for_result(auction_id)
+        finally:
+            os.kill(cluster.pids[1], signal.SIGCONT)
+        for (bank, is_success), auction_id in product(zip(banks, successes, strict=True), ids):
+            settlement = client.get_settlement(auction_id, bank.public_key)
+            assert settlement
+            contents = tuple(bid.content for bid in settlement.value.bids)
+            assert contents == create_steps(200 if is_success else 100)
