@@ -30,7 +30,8 @@ Times are ms of one validator's thread in the 600 ms before the cutoff, unless s
 
 Under the CPU model, the busiest 100 ms of `scenarios/tests/peaks/cpu-model.toml` fell from 68 to 61%.
 
-The profiled builds flushed every 25 ms at any load. That now needs over 32 KiB of uncommitted bids, so that a light load keeps its time for repairs.
+The profiled builds flushed every 25 ms at any load, and a later one only with over 32 KiB of uncommitted bids. **That step is reverted,** because it takes time from repairs and enlarges bursts.
+With it, `loss-before-bid-slots` left an honest validator unconfirmed in two of three seeds, and `exceeded-short-queue` lost 162 accepted bids against a bound of 90. Both pass without it, with every other step in place.
 
 ## On machines
 

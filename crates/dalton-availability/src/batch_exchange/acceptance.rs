@@ -21,7 +21,7 @@ use crate::{Action, AdmissionClass, Environment};
 const MAX_DEFERRED_BID_BYTES: u64 = 8 << 10;
 /// With more uncommitted bids, the regular chunks are paced too. Their bursts would overflow a short queue
 /// at the interface, and the transport would slow the links before the bid slots open.
-pub(super) const MAX_UNPACED_BID_BYTES: u64 = 32 << 10;
+const MAX_UNPACED_BID_BYTES: u64 = 32 << 10;
 /// It lasts beyond the next tick.
 const PEAK_PACING_DURATION: Duration = Duration::from_millis(200);
 /// Saturated links can be reserved for bids this long before a cutoff. Transfers leave their queues in

@@ -336,40 +336,6 @@ fn many_repeated_bids_leave_in_small_batches_well_before_the_cutoff() {
 }
 
 #[test]
-fn bids_are_flushed_less_often_only_in_a_peak_and_before_the_safe_lead() {
-    let (mut fixture, cutoff_ms) = (Fixture::new(), get_time(1500));
-    fixture.harness.chain.application.cutoff_ms = Some(cutoff_ms);
-    fixture.sync_reservation();
-    let Fixture { harness, batches } = &mut fixture;
-    // The window starts 540 ms before the cutoff, and its urgent part 342 ms before it.
-    harness.env.peers.set_round_trip(ValidatorIndex(1), Some(Duration::from_millis(500)));
-    let mut flush_times_ms = Vec::new();
-    for now_ms in 1000..1300 {
-        harness.set_time(now_ms);
-        let Harness { env, chain, keys, .. } = harness;
-        batches.update_allowances(env, chain);
-        if env.timers.take_if_due(dalton_replica::Timer::FlushBids, env.now.monotonic) {
-            batches.handle_bid_timer(env, chain);
-            assert!(!batches.has_due_bids(), "now_ms={now_ms}");
-            flush_times_ms.push(now_ms);
-        }
-        let (auction_id, bid_id) = (AuctionId::ZERO, now_ms as _);
-        let sign_bid = |payload_bytes| {
-            let payload = vec![0; payload_bytes];
-            let operation = Operation::Bid { auction_id, bid_id, version: 1, payload };
-            keys.sign_operation(0, get_time(10_000), operation)
-        };
-        // The 82nd bid of 400 bytes starts the peak.
-        let bid = sign_bid(400 - sign_bid(0).get_size_bytes());
-        let class = AdmissionClass::Reserved;
-        batches.admit_transaction(env, chain, bid, class, Some(cutoff_ms)).unwrap();
-    }
-    let expected_ms =
-        (1010..=1090).step_by(10).chain([1115, 1140, 1158]).chain((1168..1300).step_by(10));
-    assert_eq!(flush_times_ms, Vec::from_iter(expected_ms));
-}
-
-#[test]
 fn a_restarted_owner_flushes_each_due_bid_in_a_bid_slot_of_its_cutoff() {
     for cutoff_ms in (1600..1620).map(get_time) {
         let mut fixture = Fixture::with_logged_reservation(get_time(500));
