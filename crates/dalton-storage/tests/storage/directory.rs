@@ -89,7 +89,7 @@ fn open_refuses_another_validator_chain_or_version() {
     fixture.flip_byte("manifest", 8);
     assert!(matches!(
         fixture.get_open_error(),
-        StorageError::UnsupportedVersion { found: 251, .. }
+        StorageError::UnsupportedVersion { found: 250, .. }
     ));
 }
 
