@@ -209,7 +209,7 @@ impl SignatureScheme for Ed25519 {
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
         match Ed25519Backend::detect_fastest() {
             Ed25519Backend::Dalek => Ed25519Backend::Dalek.verify_all(checks),
-            fastest => verify_with_confirmation(&fastest, &Ed25519Backend::Dalek, checks),
+            fastest => verify_with_confirmation(&fastest, &UncachedDalek, checks),
         }
     }
 }
@@ -234,14 +234,26 @@ fn verify_with_confirmation(
 
 impl SignatureScheme for Ed25519Backend {
     fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
-        let messages = checks.iter().map(|check| SignedMessage {
-            namespace: check.domain.get_name(),
-            message: &check.digest.0,
-            public_key: &check.public_key.0,
-            signature: &check.signature.0,
-        });
-        self.verify_messages(&Vec::from_iter(messages))
+        self.verify_messages(&list_signed_messages(checks))
     }
+}
+
+struct UncachedDalek;
+
+impl SignatureScheme for UncachedDalek {
+    fn verify_all(&self, checks: &[SignatureCheck]) -> bool {
+        dalton_ed25519::verify_without_cache(&list_signed_messages(checks))
+    }
+}
+
+fn list_signed_messages(checks: &[SignatureCheck]) -> Vec<SignedMessage<'_>> {
+    let messages = checks.iter().map(|check| SignedMessage {
+        namespace: check.domain.get_name(),
+        message: &check.digest.0,
+        public_key: &check.public_key.0,
+        signature: &check.signature.0,
+    });
+    messages.collect()
 }
 
 /// An Ed25519 private key, erased from memory when its last clone is dropped. AWS-LC signs with it,
