@@ -39,6 +39,11 @@ Two mistakes in the first version of the restart, both found by reading:
 - It moved the auctions one at a time. One that came within 50 ms of a cutoff that had yet to move took that cutoff, which reordered them. All now leave the schedule first.
 - A restarted extension has two offers of a grace period that end in the future, and a cancellation withdrew only the first.
 
+An independent model reviewer found two more by reading:
+
+- A restart can keep the cutoff, if both blocks move it to a near one. Its empty offer of a grace period then replaced the first.
+- `BlockVotes::verify` asked whether a certificate has a block before it verified it. With support, that had become quadratic in lengths that a leader chooses: 4 billion steps for 8 MB.
+
 ## The model
 
 `cutoff_model` has a second search, in which each honest validator can lack a quorum and the liar sets its flag either way. It leaves out restarts, view changes and new configurations, which read no flag.

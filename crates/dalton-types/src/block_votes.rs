@@ -96,16 +96,18 @@ impl BlockVotes {
         self.skip_certificate.verify(context)?;
         VotePin::verify_all(context, &self.pins)?;
         let certificates = &self.cutoff_certificates;
-        let is_ordered = certificates.is_sorted_by(|earlier, later| {
-            earlier.close_ms < later.close_ms && !earlier.has_block(context, self.rules_version)
-        });
         if certificates.len() > MAX_CUTOFF_CERTIFICATES_PER_BLOCK
-            || !is_ordered
+            || !certificates.is_sorted_by(|earlier, later| earlier.close_ms < later.close_ms)
             || certificates.last().map(|last| last.close_ms) > self.quorum.find_median_ms(context)
         {
             return Err(TimeVoteError::MisplacedCutoffCertificate);
         }
-        certificates.iter().try_for_each(|certificate| certificate.verify(context))
+        certificates.iter().try_for_each(|certificate| certificate.verify(context))?;
+        let mut earlier = certificates.iter().rev().skip(1);
+        match earlier.any(|certificate| certificate.has_block(context, self.rules_version)) {
+            true => Err(TimeVoteError::MisplacedCutoffCertificate),
+            false => Ok(()),
+        }
     }
 
     /// Returns the certificate that gives the block's batches instead of the quorum, if any.

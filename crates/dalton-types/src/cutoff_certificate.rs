@@ -186,6 +186,8 @@ impl CutoffCertificate {
 
     /// Returns whether the regular votes hold [`Self::get_min_vote_stake`], or `f + 1` up to rules version 3.
     /// If only all votes do, they must also support a batch. Otherwise an outage would cost a block per cutoff.
+    ///
+    /// The certificate must be verified, because this takes time for each pair of a vote and an id.
     pub fn has_block(&self, context: &ChainContext, rules_version: RulesVersion) -> bool {
         self.has_min_stake(context, rules_version, CountedVotes::Regular)
             || (self.has_min_stake(context, rules_version, CountedVotes::All)

@@ -418,6 +418,30 @@ fn statements_count_only_after_a_fetch_failure_or_an_answer_from_every_reachable
     }
 }
 
+/// Whether a certificate has a block is quadratic in lengths that only its verification bounds.
+#[test]
+fn a_certificate_is_verified_before_its_block_rules_out_the_next() {
+    let mut cluster = Cluster::new();
+    cluster.cast_votes(0..5);
+    let (first, chain) = (cluster.run_exchange(600).unwrap(), &cluster.chain);
+    let (close_ms, citations) = (CLOSE_MS.add_ms(100), &Citations::default());
+    let sign_report = |(index, key): (u16, &PrivateKey)| {
+        let content = CutoffReportContent { configuration_number: 0, close_ms, citations };
+        let signature = chain.context.sign_message(key, &content);
+        CutoffReport { validator: ValidatorIndex(index), citations: citations.clone(), signature }
+    };
+    let reports = (0..).zip(&chain.validator_keys).map(sign_report).collect();
+    let missed = CutoffCertificate { close_ms, reports, ..CutoffCertificate::default() };
+    let verify_block = |first| {
+        let quorum = TimeVoteSet::pack(&chain.sign_time_votes(GENESIS_TIME_MS, close_ms, &[]));
+        let cutoff_certificates = vec![first, missed.clone()];
+        BlockVotes { cutoff_certificates, ..quorum.into() }.verify(&chain.context)
+    };
+    let malformed = CutoffCertificate { omitted_lists: Vec::new(), ..first.clone() };
+    assert_eq!(verify_block(first), Err(TimeVoteError::MisplacedCutoffCertificate));
+    assert_eq!(verify_block(malformed), Err(TimeVoteError::MalformedCutoffCertificate(CLOSE_MS)));
+}
+
 #[test]
 fn a_leader_cannot_degrade_a_close_with_an_invented_id() {
     let mut cluster = Cluster::new();

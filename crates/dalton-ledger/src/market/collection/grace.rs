@@ -182,7 +182,8 @@ impl Market {
                 .then(|| [auctioneer].into()),
         };
         let end = GraceEnd { time_ms: cutoff_ms, is_postponement: !is_short };
-        self.grace.offers.insert((id, end), offer);
+        // A restart can keep the provisional cutoff, whose offer then stands.
+        self.grace.offers.entry((id, end)).or_insert(offer);
     }
 
     /// Removes the offers that no round can use after a block at `time_ms`.
