@@ -15,6 +15,9 @@ A row now needs `--allow-repeated-amounts` if its account has received the same 
 
 An issuer cannot read another's statement. The supply shows how much the others have issued, so a row of at most that amount for an existing account needs the option too.
 
+A model reviewer found that this alone lost a protection: a table that is rewritten before its first run issues under `4.81516E+13`, and `money issue` with the real reference then pays again.
+So a number with an exponent and an error value, which no bank uses, are still refused. Other rewritings before the first run are not detected.
+
 **Cost.** Without an archive, the statement is a scan of all blocks. **What stays.** A transaction of a killed run can still commit for 30 s, and the check does not see it before it does.
 
 ## Free text in tables

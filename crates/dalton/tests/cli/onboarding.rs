@@ -105,9 +105,9 @@ fn a_rewritten_reference_issues_nothing_without_the_option() {
     // Each reference, and the form in which a spreadsheet saves it.
     const REFERENCES: [[&str; 2]; 6] = [
         ["MARCH1", "46447"],
-        ["48151623420017", "4.81516E+13"],
+        ["48151623420017", "48151600000000"],
         ["2027-0001", "Jan-27"],
-        ["+++090/9337/55493+++", "#NAME?"],
+        ["+++090/9337/55493+++", "1.7369E-07"],
         ["WIRE-10", "WIRE-10"],
         ["00123", "123"],
     ];
@@ -146,6 +146,8 @@ fn a_bad_row_is_named_before_anything_is_sent() {
     for (row, expected_cause) in [
         (format!("{first},,,"), "line 3 repeats the public_key of line 2"),
         (format!("{second},1.00,r1,"), "line 3 repeats the reference of line 2"),
+        (format!("{second},1.00,4.81516E+13,"), "line 3: reference \"4.81516E+13\" is a"),
+        (format!("{second},1.00,#NAME?,"), "rounded number or error value"),
         (format!("{second},1.00,,"), "line 3: an amount needs a reference"),
         (format!("{second},,R2,"), "line 3: reference \"R2\" has no amount"),
         (format!("{second},,,recovery"), "line 3: only the validators grant"),

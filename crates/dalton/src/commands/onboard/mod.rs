@@ -25,7 +25,7 @@ use crate::input::amount::parse_amount;
 use crate::input::columns::{Column, ColumnKind, Substitutes};
 use crate::input::notes::NoteArguments;
 use crate::input::records::{Records, ensure_no_errors};
-use crate::input::reference::parse_reference;
+use crate::input::reference::parse_table_reference;
 use crate::input::text::read_table_text;
 use crate::input::{parse_public_key, parse_roles};
 use crate::output::{ExitStatus, Output, Report};
@@ -92,7 +92,7 @@ impl Member {
                 !reference.is_empty(),
                 "an amount needs a reference, so that it is issued once"
             );
-            let reference = parse_reference(reference)?;
+            let reference = parse_table_reference(reference)?;
             Ok(Operation::IssueMoney { recipient: account, amount_cents, reference })
         });
         Ok(Self { account, roles, naming, issue: issue.transpose()? })
