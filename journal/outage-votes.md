@@ -44,6 +44,14 @@ An independent model reviewer found two more by reading:
 - A restart can keep the cutoff, if both blocks move it to a near one. Its empty offer of a grace period then replaced the first.
 - `BlockVotes::verify` asked whether a certificate has a block before it verified it. With support, that had become quadratic in lengths that a leader chooses: 4 billion steps for 8 MB.
 
+## Ladders
+
+An independent model tester lost an accepted ladder in an outage, because one of its auctions was `missed` and the transaction fails as a whole. Its other auctions then ended `complete`.
+
+The validator could have recorded the loss when the result committed, but that can follow its vote at the next cutoff. So the ledger does: a late ladder passes the unconfirmed validators of its closed auctions,
+or all of them after a miss, to its open ones. A confirmed validator cannot have lost it, so a ladder that is late after a `complete` close changes nothing. The cost is that a bidder can make another auction `partial`
+by signing such a ladder on purpose, within one maximal lifetime of the first cutoff.
+
 ## The model
 
 `cutoff_model` has a second search, in which each honest validator can lack a quorum and the liar sets its flag either way. It leaves out restarts, view changes and new configurations, which read no flag.

@@ -1,10 +1,14 @@
 """The rules for ladders of docs/auction-rules.md."""
 
+from collections.abc import Iterable
+from itertools import product
+
 from ..formats.events import SkippedLadders
+from ..formats.genesis import Genesis
 from ..formats.ladders import Ladder, LadderReplacement, get_ladder_size, pad_step_count
 from ..formats.signatures import hash_sha256
-from ..formats.transactions import Bid, Result, Transaction
-from .auction_model import LADDER_ID, AuctionModel, Book
+from ..formats.transactions import MAX_EXPIRY_MS, Bid, Result, Transaction, get_expiry_ms
+from .auction_model import LADDER_ID, AuctionModel, Book, limit_close_status
 
 
 def find_failure(
@@ -33,6 +37,34 @@ def store_ladder(book: Book, transaction: Transaction, ladder: Ladder) -> None:
     key = bidder, LADDER_ID
     book.bids[key] = Bid(ladder.auction_id, LADDER_ID, ladder.version, ladder.payload or None)
     book.signers[key], book.ladder_ids[bidder] = transaction.signers, transaction.id
+
+
+def record_late_ladders(
+    model: AuctionModel,
+    genesis: Genesis,
+    transaction_id: bytes,
+    ladders: Iterable[Ladder],
+    height: int,
+) -> None:
+    """The open auctions take the unconfirmed validators of the closed ones."""
+    auctions = [model.auctions[it.auction_id] for it in ladders if it.auction_id in model.auctions]
+    everyone = frozenset(index for index, stake in enumerate(genesis.stakes) if stake)
+    min_cutoff_ms = get_expiry_ms(transaction_id) - MAX_EXPIRY_MS
+    for closed, other in product(auctions, auctions):
+        source, book = closed.book, other.book
+        if (
+            source.closing_height
+            and source.cutoff_ms >= min_cutoff_ms
+            and other in model.open_auctions
+        ):
+            is_missed = source.close_status is None
+            book.unconfirmed_validators |= everyone if is_missed else source.unconfirmed_validators
+            if book.close_status is not None:
+                book.close_status = limit_close_status(
+                    book.close_status, book.unconfirmed_validators
+                )
+            for owner in model.first_drop_heights[closed.id]:
+                model.first_drop_heights[other.id].setdefault(owner, height)
 
 
 def replace_ladders(

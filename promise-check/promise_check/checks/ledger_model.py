@@ -57,7 +57,7 @@ from ..formats.transactions import (
 )
 from .account_model import AccountModel
 from .auction_model import AuctionModel, Book
-from .ladder_model import replace_ladders
+from .ladder_model import record_late_ladders, replace_ladders
 
 AuctionState = tuple[Terms, AuctionSummary, AuctionResult | None]
 # How long before its submission a bid may be dated, beyond the tolerance of the clocks.
@@ -251,6 +251,11 @@ class LedgerModel:
             case LadderReplacement():
                 result, skipped = replace_ladders(self.sealed, transaction, operation, time_ms)
                 self.skipped_ladders.update([skipped] if skipped else [])
+                if result == Result.BID_LATE:
+                    genesis, height = self.evidence.genesis, position.header.height
+                    record_late_ladders(
+                        self.sealed, genesis, transaction.id, operation.ladders, height
+                    )
             case Cancellation(auction_id):
                 return self.sealed.cancel_auction(transaction.sender, auction_id)
             case Postponement() as postponement:

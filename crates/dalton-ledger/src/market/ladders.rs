@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use dalton_sealing::{SealedBid, exceeds_key_limit};
 use dalton_types::{
-    AuctionPhase, Ladder, LedgerEvent, SealedAuction, SkippedLadder, SkippedLadders, Transaction,
-    TransactionId, TransactionResult, find_ladder_size, find_padded_size,
+    AuctionPhase, Citations, CloseStatus, Ladder, LedgerEvent, SealedAuction, SkippedLadder,
+    SkippedLadders, Transaction, TransactionId, TransactionResult, ValidatorMask, find_ladder_size,
+    find_padded_size,
 };
 
 use super::book::{BidHistory, BidVersion, Bidder, LadderOrigin};
@@ -25,8 +26,46 @@ struct Sender {
 }
 
 impl MarketExecution<'_> {
-    /// Checks every ladder of `transaction` before it stores any.
     pub fn replace_ladders(
+        &mut self,
+        transaction: &Transaction,
+        bidder: Party,
+        balance_cents: u64,
+    ) -> TransactionResult {
+        let result = self.store_all_ladders(transaction, bidder, balance_cents);
+        if result == TransactionResult::BidLate {
+            self.record_late_ladders(transaction);
+        }
+        result
+    }
+
+    /// A validator that is unconfirmed in a closed auction may have accepted `transaction` in time. The
+    /// auctions that are still open lose their ladders with it, so it is unconfirmed in those too.
+    fn record_late_ladders(&mut self, transaction: &Transaction) {
+        let iter_ids = || transaction.get_body().operation.iter_bid_auctions();
+        let mut validators = ValidatorMask::EMPTY;
+        for SealedAuction { summary, .. } in
+            iter_ids().filter_map(|id| self.market.get_auction(&id))
+        {
+            // No validator can have accepted it before the cutoff if it expires that late.
+            if summary.closing.is_some()
+                && !transaction.get_id().expires_too_far_after(summary.cutoff_ms)
+            {
+                validators |= match summary.close_status {
+                    Some(CloseStatus::Missed) => {
+                        Citations::cite_everyone(&self.context.validators).voters
+                    }
+                    _ => summary.unconfirmed_validators.unwrap_or_default(),
+                };
+            }
+        }
+        if !validators.is_empty() {
+            iter_ids().for_each(|id| self.record_dropped_bids(id, validators));
+        }
+    }
+
+    /// Checks every ladder of `transaction` before it stores any.
+    fn store_all_ladders(
         &mut self,
         transaction: &Transaction,
         bidder: Party,

@@ -1,6 +1,7 @@
 //! `replace_ladders`. The harness audits every auction from excerpts with only its own leaves.
 
 mod ordering;
+mod outages;
 
 use dalton_ledger::*;
 use dalton_sealing::BidSealer;
