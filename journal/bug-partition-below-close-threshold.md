@@ -13,6 +13,6 @@ The other side listed no bid, so it abstained.
 **Cost.** In such an outage, a final cutoff without bids can get a `partial` or `degraded` close instead of a `missed` one, and the running validators date its block.
 
 **What remains.** In a partition into three or more groups, a group without a bid can miss `S - 2f` stake and abstain. An accepted bid is then still late if the voters hold less than that: `known_issue_a_partition_into_three_groups_makes_an_accepted_bid_late`.
-The fix also widens [another bug](bug-uncommitted-auction-not-extended.md). [Outage votes](outage-votes.md) have since fixed both.
+The fix also widens [another bug](bug-uncommitted-auction-not-extended.md).
 
 **Test.** `a_bid_counts_if_a_partition_leaves_its_validators_too_little_stake_for_a_block`. Seeds 2 and 4 have a late bid without the fix.

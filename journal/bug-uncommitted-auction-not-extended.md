@@ -1,6 +1,6 @@
 # An auction whose creation is in flight at a partition is not extended
 
-**Found by** an independent model tester of [the votes of a partition's larger side](bug-partition-below-close-threshold.md), on processes. It breaks promise L9. [Outage votes](outage-votes.md) have since fixed it.
+**Found by** an independent model tester of [the votes of a partition's larger side](bug-partition-below-close-threshold.md), on processes. It breaks promise L9, and is open.
 
 A partition begins while the creation of an auction with the default outage rule is in flight. An auction with the rule `close` has the same cutoff. One side votes at that cutoff without a quorum.
 After the partition, the creation commits in a block that is dated before the cutoff. The close has votes, so the auction settles without bids instead of being extended. No client could have seen it open.

@@ -19,4 +19,4 @@ A `void` auction is voided by whichever block passes its cutoff, so the abstenti
 | Shares the cutoff, and can be extended or voided | A close has one certificate and one status. With the vote it is not `missed`, so that auction would close against its terms | `bid-after-half-crashes-shared-cutoff.toml` and `bid-after-half-crashes-shared-void.toml` |
 | Has an earlier cutoff, and can be extended | The extension counts from the block that passes that cutoff. The first version of these votes [left its bidders 1.5 of 30 s](bug-abandoned-closes-drop-bid.md#votes-at-a-final-cutoff) | `bid-after-half-crashes-earlier-extension.toml` |
 
-Both needed new execution rules, which [came later](outage-votes.md): a status for each auction, and an extension that starts at the first block after the outage.
+Both need new execution rules, which were not built: a status for each auction, and an extension that starts at the first block after the outage.

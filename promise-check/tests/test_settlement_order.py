@@ -34,7 +34,7 @@ def test_auction_waits_only_for_its_auctioneer_and_its_lenders(
         model.execute_bid(Transaction(b"bid", lender, bid), bid, 0)
         model.close_auction(model.auctions[auction_id], header)
     summary = model.auctions[b"second"].book.get_summary()
-    settled = SealedAuction(b"second", summary, terms, b"", None, Phase.SETTLED, None, None, 0)
+    settled = SealedAuction(b"second", summary, terms, b"", None, Phase.SETTLED, None, None)
     model.end_auction(settled, [], header)
     expected = [f"auction {settled.id.hex()} settles out of order"] if must_wait else []
     assert model.lifecycle.violations == expected

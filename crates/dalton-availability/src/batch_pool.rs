@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use dalton_replica::get_listing_limit;
 use dalton_types::{
     Application, Batch, BatchId, BlockRecord, CUTOFF_GUARD_MS, ChainContext, ChainId, CheckedBatch,
-    Height, MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, OwnerBuckets, Timestamp, ValidatorIndex,
-    ValidatorMask, is_bid_slot_of_cutoff,
+    Height, MAX_LISTED_BATCHES_PER_OWNER, MonotonicTime, OwnerBuckets, RequestedCutoff, Timestamp,
+    ValidatorIndex, ValidatorMask, is_bid_slot_of_cutoff,
 };
 
 use crate::allowance::{Allowance, LocalBucket};
@@ -49,7 +49,7 @@ pub enum SignatureState {
 pub struct PooledBatch {
     pub batch: Arc<Batch>,
     decoded: OnceLock<CheckedBatch>,
-    requested_cutoffs: OnceLock<BTreeSet<Timestamp>>,
+    requested_cutoffs: OnceLock<BTreeSet<RequestedCutoff>>,
     pub state: SignatureState,
     /// The validators that the owner named.
     pub verifiers: ValidatorMask,
@@ -67,7 +67,10 @@ impl PooledBatch {
 
     /// Returns the cutoffs of the batch's creations, by the committed state at the first call. Like
     /// [`Self::load_decoded`], it assumes valid signatures.
-    pub fn load_requested_cutoffs(&self, application: &impl Application) -> &BTreeSet<Timestamp> {
+    pub fn load_requested_cutoffs(
+        &self,
+        application: &impl Application,
+    ) -> &BTreeSet<RequestedCutoff> {
         self.requested_cutoffs.get_or_init(|| {
             let decoded = self.load_decoded(application.get_context().chain_id);
             let transactions = decoded.transactions.as_deref().unwrap_or_default();

@@ -21,8 +21,7 @@
 //! cutoff close `C` has its own:
 //!
 //! 4. The block needs a [`dalton_types::CutoffCertificate`] for each `C` after `P` and up to the
-//!    median, in ascending order, until one with votes of `S - 2f` stake. If its regular votes hold less,
-//!    it must also support a batch. The others are missed.
+//!    median, in ascending order, until one with votes of `S - 2f` stake. The others are missed.
 //! 5. If there is such a certificate, its votes replace the quorum's in rule 3, without the batches
 //!    that a quorum calls missing. The block's time is the earlier of the median and the timestamp
 //!    at which those votes exceed `f` stake.

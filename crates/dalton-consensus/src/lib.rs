@@ -22,7 +22,7 @@ pub use dalton_types::Priority;
 
 pub use self::contact_probes::{ContactProbe, ProbeId, RoundReport};
 pub use self::message::Message;
-pub use self::replica::{CloseVote, Handover, Replica};
+pub use self::replica::{Handover, Replica};
 
 /// A state machine that embeds a replica supplies its own message type `M` and task type `T`.
 pub type Action<M = Message, T = std::convert::Infallible> = dalton_replica::Action<M, T>;

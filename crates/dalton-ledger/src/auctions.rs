@@ -102,7 +102,7 @@ impl<'a> AuctionExecution<'a> {
                 continue;
             }
             execution.add_open_bids(auction.auctioneer, auction.bid_count.into());
-            if let Some(summary) = record_cutoff_close(auction, true, input, validators) {
+            if let Some(summary) = record_cutoff_close(auction, input, validators) {
                 execution.change_summary(id, |auction| *auction = summary);
             }
         }
@@ -304,11 +304,9 @@ pub(crate) fn check_auction_times(
     conflict.map_or(Ok(()), |_| Err(TransactionResult::CutoffConflict))
 }
 
-/// Returns `summary` with its cutoff close recorded, if this block is that of the close. Outage votes count
-/// only if the auction `is_final`, so that they never replace its outage rule.
+/// Returns `summary` with its cutoff close recorded, if this block is that of the close.
 pub(crate) fn record_cutoff_close(
     summary: &AuctionSummary,
-    is_final: bool,
     input: &BlockInput<'_>,
     validators: &ValidatorSet,
 ) -> Option<AuctionSummary> {
@@ -320,11 +318,7 @@ pub(crate) fn record_cutoff_close(
     };
     let unconfirmed = close.map(|close| close.unconfirmed_validators).unwrap_or_default()
         | summary.unconfirmed_validators.unwrap_or_default();
-    let status = close.map(|close| if is_final { close.status } else { close.regular_status });
-    if status == Some(CloseStatus::Missed) {
-        return None;
-    }
-    let close_status = status.map(|status| match status {
+    let close_status = close.map(|close| match close.status {
         CloseStatus::Complete if !unconfirmed.is_empty() => CloseStatus::Partial,
         status => status,
     });

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use dalton_types::{
     Account, Anchor, Application, AuctionId, AuctionPhase, AuctionSummary, BlockInput, BlockOutput,
     ChainContext, CommittedBlock, CommittedClockState, Evidence, Executor, Genesis, Height,
-    Operation, OwnerBudgets, PublicKey, SealingState, Standing, Timestamp, Transaction,
-    TransactionId, UpgradeState, ValidatorIndex, VoidReason,
+    Operation, OutageRule, OwnerBudgets, PublicKey, RequestedCutoff, SealingState, Standing,
+    Timestamp, Transaction, TransactionId, UpgradeState, ValidatorIndex, VoidReason,
 };
 
 use self::mirror::MirrorLog;
@@ -20,7 +20,6 @@ use crate::accounts::AccountTableError;
 use crate::auctions::{check_auction_times, find_next_cutoff};
 use crate::execution::{ExecutedBlock, execute_block};
 use crate::history::{HeightUnavailable, History};
-use crate::market::MAX_PENDING_BLOCKS;
 use crate::penalties::BlockPosition;
 use crate::snapshot::{Snapshot, SnapshotError, SnapshotSchedule, read_snapshot};
 use crate::state::{Head, Overlay, State};
@@ -279,21 +278,27 @@ impl Application for Ledger {
         })
     }
 
-    fn is_auction_final(&self, id: &AuctionId) -> bool {
-        // The miss is at most this many blocks later, because time votes stop without a quorum.
-        self.state
-            .head
-            .market
-            .is_auction_final(id, self.get_height().add_blocks(MAX_PENDING_BLOCKS))
+    fn is_cutoff_extendable(&self, cutoff_ms: Timestamp) -> bool {
+        self.state.head.market.is_cutoff_extendable(cutoff_ms, self.state.head.height)
     }
 
-    fn find_requested_cutoff(&self, transaction: &Transaction) -> Option<Timestamp> {
+    fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool {
+        self.state.head.market.is_cutoff_final(cutoff_ms, self.state.head.height, true)
+    }
+
+    fn is_cutoff_final_in(overlay: &Arc<Overlay>, cutoff_ms: Timestamp) -> bool {
+        overlay.head.market.is_cutoff_final(cutoff_ms, overlay.head.height, false)
+    }
+
+    fn find_requested_cutoff(&self, transaction: &Transaction) -> Option<RequestedCutoff> {
         let (State { head, accounts, .. }, body) = (&*self.state, transaction.get_body());
-        let (open_ms, cutoff_ms) = match &body.operation {
-            &Operation::AnnounceAuction { open_ms, cutoff_ms } => (open_ms, cutoff_ms),
-            Operation::CreateAuction { terms } => {
-                (terms.clearing.open_ms, terms.clearing.cutoff_ms)
-            }
+        let (open_ms, cutoff_ms, is_final) = match &body.operation {
+            &Operation::AnnounceAuction { open_ms, cutoff_ms } => (open_ms, cutoff_ms, true),
+            Operation::CreateAuction { terms } => (
+                terms.clearing.open_ms,
+                terms.clearing.cutoff_ms,
+                terms.outage_rule == OutageRule::Close,
+            ),
             _ => return None,
         };
         let index = accounts.find_index(&body.sender)?;
@@ -304,7 +309,7 @@ impl Application for Ledger {
             && self.check_sender(transaction).is_ok()
             && check_auction_times(&head.auctions, &head.market, head.time_ms, open_ms, cutoff_ms)
                 .is_ok();
-        is_permitted.then_some(cutoff_ms)
+        is_permitted.then_some(RequestedCutoff { cutoff_ms, is_final })
     }
 
     fn list_open_auctions(&self) -> Vec<AuctionId> {

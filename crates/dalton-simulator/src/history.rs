@@ -103,11 +103,6 @@ pub enum Observation {
         reading: TimeReading,
         read_at: ReferenceTime,
     },
-    /// Like [`Self::TimeVote`], for a cutoff vote without a time vote that lists no batch.
-    EmptyOutageVote {
-        reading: TimeReading,
-        read_at: ReferenceTime,
-    },
     /// A batch, own ones included, and the corrected clock when it arrived.
     BatchArrival {
         id: BatchId,
@@ -220,7 +215,6 @@ pub enum Attack {
     LedCutoff,
     WithheldCutoffVote,
     CutoffEquivocation,
-    FalseOutageFlag,
     FalseCutoffReport,
     FalseMissing,
     ConflictingBatch,

@@ -8,13 +8,13 @@ mod chunk_arrivals;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use dalton_consensus::Message;
 use dalton_consensus::dissemination::StreamMessage;
-use dalton_consensus::{CloseVote, Message};
 use dalton_sealing::{Content, SealingMessage};
 use dalton_types::{
     Application, AuctionId, AuctionSummary, ClockReading, CommittedBlock, Epoch, LedgerEvent,
-    LogEntry, MonotonicTime, Operation, Phase, Refusal, RoundNumber, Timestamp, Transaction,
-    ValidatorMask, View,
+    LogEntry, MonotonicTime, Operation, Phase, Refusal, RoundNumber, TimeReading, Timestamp,
+    Transaction, ValidatorMask, View,
 };
 use dalton_validator::{Action, Event, PeerMessage, StateMachine, Validator};
 
@@ -56,7 +56,7 @@ pub struct Recorder<S> {
     close_due: Option<(MonotonicTime, MonotonicTime)>,
     /// The sequence number and start of each unfinished log sync.
     pending_syncs: VecDeque<(u64, MonotonicTime)>,
-    last_time_votes: Vec<(CloseVote, MonotonicTime)>,
+    last_time_votes: Vec<(TimeReading, MonotonicTime)>,
     view: (Epoch, View),
     penalized: ValidatorMask,
     /// Those announced since the start of the process and not yet closed.
@@ -134,12 +134,9 @@ impl<S: ObservationSink> Recorder<S> {
             return;
         }
         self.last_time_votes = self.get_validator().get_last_time_votes().to_vec();
-        for (CloseVote { reading, is_empty_outage_vote }, read_at) in self.last_time_votes.clone() {
+        for (reading, read_at) in self.last_time_votes.clone() {
             let read_at = self.sink.convert_to_reference(read_at);
-            self.record_observation(match is_empty_outage_vote {
-                true => Observation::EmptyOutageVote { reading, read_at },
-                false => Observation::TimeVote { reading, read_at },
-            });
+            self.record_observation(Observation::TimeVote { reading, read_at });
         }
     }
 

@@ -96,18 +96,16 @@ impl BlockVotes {
         self.skip_certificate.verify(context)?;
         VotePin::verify_all(context, &self.pins)?;
         let certificates = &self.cutoff_certificates;
+        let is_ordered = certificates.is_sorted_by(|earlier, later| {
+            earlier.close_ms < later.close_ms && !earlier.has_block(context, self.rules_version)
+        });
         if certificates.len() > MAX_CUTOFF_CERTIFICATES_PER_BLOCK
-            || !certificates.is_sorted_by(|earlier, later| earlier.close_ms < later.close_ms)
+            || !is_ordered
             || certificates.last().map(|last| last.close_ms) > self.quorum.find_median_ms(context)
         {
             return Err(TimeVoteError::MisplacedCutoffCertificate);
         }
-        certificates.iter().try_for_each(|certificate| certificate.verify(context))?;
-        let mut earlier = certificates.iter().rev().skip(1);
-        match earlier.any(|certificate| certificate.has_block(context, self.rules_version)) {
-            true => Err(TimeVoteError::MisplacedCutoffCertificate),
-            false => Ok(()),
-        }
+        certificates.iter().try_for_each(|certificate| certificate.verify(context))
     }
 
     /// Returns the certificate that gives the block's batches instead of the quorum, if any.
@@ -139,7 +137,13 @@ impl BlockVotes {
     }
 
     pub fn find_cutoff_close(&self, context: &ChainContext) -> Option<CutoffClose> {
-        self.cutoff_certificates.last()?.find_close(context, self.rules_version)
+        let certificate = self.find_deciding_certificate(context)?;
+        Some(CutoffClose {
+            close_ms: certificate.close_ms,
+            status: certificate.get_status(context, self.rules_version),
+            unconfirmed_validators: certificate.list_unconfirmed_validators(context),
+            overloaded_validators: certificate.list_overloaded_validators(),
+        })
     }
 }
 

@@ -17,10 +17,6 @@
 //! A batch can be late on its owner's links although every voter is punctual. So each vote also names
 //! the signer's own batches that hold its timely bids. A validator is *unconfirmed* unless the
 //! certificate has its vote and supports those batches. A false statement affects only its signer.
-//!
-//! A validator without a quorum casts an *outage vote*; all others are *regular*. Outage votes can give
-//! the close a block for the bids of an auction that a miss would close anyway. Every other auction
-//! takes its status from the regular votes alone, so for it an outage vote equals an abstention.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize, Serializer};
@@ -51,24 +47,14 @@ pub enum CloseStatus {
     Partial,
 }
 
-/// The cutoff close for which a block was built. Its `status` is never [`CloseStatus::Missed`].
+/// The cutoff close for which a block was built. Its status is never [`CloseStatus::Missed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CutoffClose {
     /// [`CUTOFF_GUARD_MS`] before the cutoff.
     pub close_ms: Timestamp,
-    /// For the auctions that a miss would close.
     pub status: CloseStatus,
-    /// For all other auctions. It is [`CloseStatus::Missed`] if only outage votes give the close its block.
-    pub regular_status: CloseStatus,
     pub unconfirmed_validators: ValidatorMask,
     pub overloaded_validators: ValidatorMask,
-}
-
-/// The votes of a certificate that give a status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CountedVotes {
-    All,
-    Regular,
 }
 
 /// Two statements that no honest validator signs both of.
@@ -139,8 +125,6 @@ struct BidStatementColumns {
     last_bid_slots_ms: Vec<Option<Timestamp>>,
     /// For each vote, whether its signer refused a timely bid for overload.
     overload_flags: Vec<bool>,
-    /// For each vote, whether its signer had no quorum or had not committed the cutoff.
-    outage_flags: Vec<bool>,
 }
 
 impl BidStatementColumns {
@@ -148,11 +132,9 @@ impl BidStatementColumns {
         statements: &[BidStatement],
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
-        let (last_bid_slots_ms, overload_flags, outage_flags) = statements
-            .iter()
-            .map(|it| (it.last_slot_ms, it.is_overloaded, it.is_outage_vote))
-            .collect();
-        Self { last_bid_slots_ms, overload_flags, outage_flags }.serialize(serializer)
+        let (last_bid_slots_ms, overload_flags) =
+            statements.iter().map(|it| (it.last_slot_ms, it.is_overloaded)).unzip();
+        Self { last_bid_slots_ms, overload_flags }.serialize(serializer)
     }
 }
 
@@ -177,52 +159,24 @@ impl CutoffCertificate {
         Stake(context.validators.get_quorum_stake().0 - context.validators.get_max_faulty_stake().0)
     }
 
-    fn list_voters(&self, counted: CountedVotes) -> ValidatorMask {
-        (self.votes.iter_readings().zip(&self.bid_statements))
-            .filter(|(_, it)| counted == CountedVotes::All || !it.is_outage_vote)
-            .map(|(reading, _)| reading.validator)
-            .collect()
-    }
-
-    /// Returns whether the regular votes hold [`Self::get_min_vote_stake`], or `f + 1` up to rules version 3.
-    /// If only all votes do, they must also support a batch. Otherwise an outage would cost a block per cutoff.
-    ///
-    /// The certificate must be verified, because this takes time for each pair of a vote and an id.
+    /// Returns whether the votes hold [`Self::get_min_vote_stake`], or `f + 1` up to rules version 3.
     pub fn has_block(&self, context: &ChainContext, rules_version: RulesVersion) -> bool {
-        self.has_min_stake(context, rules_version, CountedVotes::Regular)
-            || (self.has_min_stake(context, rules_version, CountedVotes::All)
-                && (0..self.votes.dictionary.len()).any(|index| self.has_support(context, index)))
-    }
-
-    fn has_min_stake(
-        &self,
-        context: &ChainContext,
-        rules_version: RulesVersion,
-        counted: CountedVotes,
-    ) -> bool {
         let validators = &context.validators;
         let min_stake = match rules_version < RulesVersion::V4 {
             true => validators.get_witness_stake(),
             false => Self::get_min_vote_stake(context),
         };
-        validators.sum_stake(self.list_voters(counted).iter_indexes()) >= min_stake
+        let voters: ValidatorMask = self.votes.iter_readings().map(|vote| vote.validator).collect();
+        validators.sum_stake(voters.iter_indexes()) >= min_stake
     }
 
     /// The certificate must be verified.
-    pub fn get_status(
-        &self,
-        context: &ChainContext,
-        rules_version: RulesVersion,
-        counted: CountedVotes,
-    ) -> CloseStatus {
-        if !self.has_min_stake(context, rules_version, counted)
-            || !self.has_block(context, rules_version)
-        {
+    pub fn get_status(&self, context: &ChainContext, rules_version: RulesVersion) -> CloseStatus {
+        if !self.has_block(context, rules_version) {
             return CloseStatus::Missed;
         }
-        let (validators, voters) = (&context.validators, self.list_voters(counted));
-        let omissions: Vec<_> =
-            self.iter_omitted_owners().filter(|&(voter, _)| voters.contains(voter)).collect();
+        let validators = &context.validators;
+        let omissions: Vec<_> = self.iter_omitted_owners().collect();
         let has_enough_lists = |owner| {
             let votes = omissions.iter().filter(|(_, omitted)| !omitted.contains(owner));
             let stake = validators.sum_stake(votes.map(|&(voter, _)| voter));
@@ -249,28 +203,6 @@ impl CutoffCertificate {
         }
     }
 
-    /// Returns `None` if the close has no block. The certificate must be verified.
-    pub fn find_close(
-        &self,
-        context: &ChainContext,
-        rules_version: RulesVersion,
-    ) -> Option<CutoffClose> {
-        let get_status = |counted| self.get_status(context, rules_version, counted);
-        let status = get_status(CountedVotes::All);
-        let has_outage_vote = self.bid_statements.iter().any(|it| it.is_outage_vote);
-        (status != CloseStatus::Missed).then(|| CutoffClose {
-            close_ms: self.close_ms,
-            status,
-            regular_status: if has_outage_vote {
-                get_status(CountedVotes::Regular)
-            } else {
-                status
-            },
-            unconfirmed_validators: self.list_unconfirmed_validators(context),
-            overloaded_validators: self.list_overloaded_validators(),
-        })
-    }
-
     /// Returns the validators with stake for which the votes do not show that every timely bid that
     /// they accepted is in this block or an earlier one. The certificate must be verified.
     pub fn list_unconfirmed_validators(&self, context: &ChainContext) -> ValidatorMask {
@@ -294,7 +226,7 @@ impl CutoffCertificate {
             last_listed_ms.unwrap_or_default() == last_slot_ms && needed.all(is_supported)
         };
         let confirmed = (votes.iter().zip(&self.bid_statements)).filter(|(vote, it)| {
-            !it.is_outage_vote && it.last_slot_ms.is_some_and(|slot_ms| is_confirmed(vote, slot_ms))
+            it.last_slot_ms.is_some_and(|slot_ms| is_confirmed(vote, slot_ms))
         });
         Citations::cite_everyone(validators).voters
             - confirmed.map(|(vote, _)| vote.reading.validator).collect()

@@ -46,16 +46,13 @@ pub struct BidStatement {
     pub last_slot_ms: Option<Timestamp>,
     /// Whether it refused such a bid for overload.
     pub is_overloaded: bool,
-    /// Whether it had no quorum, or had not committed the cutoff, and so may have refused any bid. Its
-    /// signer is then unconfirmed. No vote before rules version 6 sets this.
-    pub is_outage_vote: bool,
 }
 
-crate::implement_borsh! { BidStatement { last_slot_ms | is_overloaded | is_outage_vote } }
+crate::implement_borsh! { BidStatement { last_slot_ms | is_overloaded } }
 
 impl BidStatement {
     pub fn from_last_slot(last_slot_ms: Timestamp) -> Self {
-        Self { last_slot_ms: Some(last_slot_ms), is_overloaded: false, is_outage_vote: false }
+        Self { last_slot_ms: Some(last_slot_ms), is_overloaded: false }
     }
 }
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use crate::{
-    AuctionId, BlockEvents, BlockVotes, ChainContext, ChainRecovery, CheckedBatch, CloseStatus,
-    CutoffClose, Digest, Height, OwnerBudgets, RulesVersion, SnapshotId, TimeVoteSet, Timestamp,
-    Transaction, TransactionResult, ValidatorIndex,
+    AuctionId, BlockEvents, BlockVotes, ChainContext, ChainRecovery, CheckedBatch, CutoffClose,
+    Digest, Height, OwnerBudgets, RulesVersion, SnapshotId, TimeVoteSet, Timestamp, Transaction,
+    TransactionResult, ValidatorIndex,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -55,11 +55,6 @@ impl<'a> BlockInput<'a> {
             ..Self::new(height, time_ms, &votes.quorum, batches)
         }
     }
-
-    /// Returns whether outage votes give the block's time, which can then be long before its commit.
-    pub fn is_dated_in_outage(&self) -> bool {
-        self.cutoff_close.is_some_and(|close| close.regular_status == CloseStatus::Missed)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +68,14 @@ pub struct BlockOutput {
     pub snapshot: SnapshotId,
     /// If the block ends its epoch, the context of the next one.
     pub next_context: Option<Arc<ChainContext>>,
+}
+
+/// The cutoff of an auction whose creation is not executed yet. Of two with one time, a final one is greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestedCutoff {
+    pub cutoff_ms: Timestamp,
+    /// Whether the auction closes even if the close is missed.
+    pub is_final: bool,
 }
 
 /// Shares the committed state of an [`Application`] until it is called or dropped.
@@ -120,13 +123,19 @@ pub trait Application {
     /// Returns whether a missed close would extend the auction, by the committed state.
     fn is_auction_extendable(&self, id: &AuctionId) -> bool;
 
-    /// Returns whether a missed close would neither extend nor void the auction, by the committed state.
-    /// That includes an auction that the state does not hold.
-    fn is_auction_final(&self, id: &AuctionId) -> bool;
+    /// Returns whether a missed close may extend an auction with this cutoff, by the committed state.
+    fn is_cutoff_extendable(&self, cutoff_ms: Timestamp) -> bool;
 
-    /// Returns the cutoff of the auction that `transaction` creates, if the committed state permits its
-    /// sender, its signers and its times. This verifies no signature.
-    fn find_requested_cutoff(&self, transaction: &Transaction) -> Option<Timestamp>;
+    /// Returns whether every auction with this cutoff closes even if the close is missed, by the
+    /// committed state.
+    fn is_cutoff_final(&self, cutoff_ms: Timestamp) -> bool;
+
+    /// Like [`Self::is_cutoff_final`], in the state after the block of `overlay`.
+    fn is_cutoff_final_in(overlay: &Self::Overlay, cutoff_ms: Timestamp) -> bool;
+
+    /// Returns `None` unless `transaction` creates an auction, and the committed state permits its sender,
+    /// its signers and its times. This verifies no signature.
+    fn find_requested_cutoff(&self, transaction: &Transaction) -> Option<RequestedCutoff>;
 
     /// Returns the auctions that take bids at the last committed block's time.
     fn list_open_auctions(&self) -> Vec<AuctionId>;

@@ -340,16 +340,25 @@ impl Application for StubApplication {
         self.cutoff_ms.filter(|_| self.auction_ids.contains(id))
     }
 
-    fn is_auction_final(&self, _: &crate::AuctionId) -> bool {
+    fn is_cutoff_extendable(&self, _: Timestamp) -> bool {
+        false
+    }
+
+    fn is_cutoff_final(&self, _: Timestamp) -> bool {
         true
     }
 
-    fn find_requested_cutoff(&self, transaction: &Transaction) -> Option<Timestamp> {
-        match &transaction.get_body().operation {
-            &Operation::AnnounceAuction { cutoff_ms, .. } => Some(cutoff_ms),
-            Operation::CreateAuction { terms } => Some(terms.clearing.cutoff_ms),
-            _ => None,
-        }
+    fn is_cutoff_final_in(_: &Self::Overlay, _: Timestamp) -> bool {
+        true
+    }
+
+    fn find_requested_cutoff(&self, transaction: &Transaction) -> Option<crate::RequestedCutoff> {
+        let (cutoff_ms, is_final) = match &transaction.get_body().operation {
+            &Operation::AnnounceAuction { cutoff_ms, .. } => (cutoff_ms, true),
+            Operation::CreateAuction { terms } => (terms.clearing.cutoff_ms, false),
+            _ => return None,
+        };
+        Some(crate::RequestedCutoff { cutoff_ms, is_final })
     }
 
     fn is_auction_extendable(&self, _: &crate::AuctionId) -> bool {

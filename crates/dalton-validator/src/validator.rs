@@ -9,16 +9,15 @@ use std::time::Duration;
 
 use dalton_clock::{Calibration, Clock};
 use dalton_consensus::{
-    AdmissionClass, CloseVote, Handover, Identity, Message, RefusalCause, Replica,
-    UNKNOWN_CUTOFF_MS,
+    AdmissionClass, Handover, Identity, Message, RefusalCause, Replica, UNKNOWN_CUTOFF_MS,
 };
 use dalton_ledger::{Ledger, Snapshot};
 use dalton_sealing::Coordinator;
 use dalton_sync::Progress;
 use dalton_types::{
     Application, AuctionId, BatchId, ClockReading, LinkStatus, MonotonicTime, RecoveredState,
-    Refusal, SNAPSHOT_DISTANCE_BLOCKS, Timestamp, Transaction, ValidatorIndex, ValidatorMask,
-    ValidatorStatus,
+    Refusal, SNAPSHOT_DISTANCE_BLOCKS, TimeReading, Timestamp, Transaction, ValidatorIndex,
+    ValidatorMask, ValidatorStatus,
 };
 
 use crate::auditor::{Auditor, sign_operation};
@@ -51,7 +50,7 @@ pub struct Validator {
     /// While earlier epochs are replayed, these are not the validators of the current one.
     connected_peers: BTreeSet<ValidatorIndex>,
     next_heartbeat_at: MonotonicTime,
-    last_time_votes: Vec<(CloseVote, MonotonicTime)>,
+    last_time_votes: Vec<(TimeReading, MonotonicTime)>,
     /// When this validator last became available, while it is.
     available_since_ms: Option<Timestamp>,
     /// Or the start, before the first commit.
@@ -227,7 +226,7 @@ impl Validator {
     }
 
     /// Returns the own time votes of the last close event, each with when the clock was read for it.
-    pub fn get_last_time_votes(&self) -> &[(CloseVote, MonotonicTime)] {
+    pub fn get_last_time_votes(&self) -> &[(TimeReading, MonotonicTime)] {
         &self.last_time_votes
     }
 

@@ -63,33 +63,6 @@ MIN_REOPENING_MS = 10_000
 FINAL_CUTOFF_SPACING_MS = 100
 
 
-def is_final_by_terms(terms: Terms, extension_count: int) -> bool:
-    return terms.outage_rule == OutageRule.CLOSE or 0 < terms.max_extension_count <= extension_count
-
-
-def has_cutoff_block(genesis: Genesis, block: Block, counts_outage_votes: bool) -> bool:
-    return any(
-        compute_close_status(genesis, certificate, counts_outage_votes) != "missed"
-        for certificate in block.time_votes.cutoff_certificates
-    )
-
-
-def is_dated_in_outage(genesis: Genesis, block: Block) -> bool:
-    return has_cutoff_block(genesis, block, True) and not has_cutoff_block(genesis, block, False)
-
-
-def can_be_in_backlog(genesis: Genesis, block: Block, parent_time_ms: int) -> bool:
-    gap_ms = block.certified.header.time_ms - parent_time_ms
-    return gap_ms <= 2 * genesis.block_interval_ms or has_cutoff_block(genesis, block, True)
-
-
-def select_extended_cutoff(cutoff_ms: int, actual: SealedAuction | None) -> int:
-    """A shift is taken as given, because other load can have cutoffs too."""
-    if actual and 0 < actual.terms.cutoff_ms - cutoff_ms <= MAX_CUTOFF_SHIFT_MS:
-        return actual.terms.cutoff_ms
-    return cutoff_ms
-
-
 def limit_close_status(status: CloseStatus, unconfirmed_validators: frozenset[int]) -> CloseStatus:
     """A validator that an earlier cutoff of the auction left unconfirmed stays so."""
     is_partial = status == CloseStatus.COMPLETE and unconfirmed_validators
@@ -145,9 +118,9 @@ class Book:
             self.overloaded_validators,
         )
 
-    def observe_close(self, genesis: Genesis, block: Block, is_final: bool = True) -> None:
+    def observe_close(self, genesis: Genesis, block: Block) -> None:
         for certificate in block.time_votes.cutoff_certificates:
-            status = CloseStatus[compute_close_status(genesis, certificate, is_final).upper()]
+            status = CloseStatus[compute_close_status(genesis, certificate).upper()]
             if certificate.close_ms == self.cutoff_ms - GUARD_MS and status != CloseStatus.MISSED:
                 self.unconfirmed_validators |= list_unconfirmed_validators(genesis, certificate)
                 self.close_status = limit_close_status(status, self.unconfirmed_validators)
@@ -213,8 +186,6 @@ class Auction:
     first_miss_height: int | None = None
     may_be_in_backlog: bool = False
     extension_count: int = 0
-    # The length of an extension that the next block restarts, or 0.
-    provisional_delay_ms: int = 0
     escrow_cents: int = 0
     result: AuctionResult | None = None
     is_cancelled: bool = False
@@ -285,7 +256,10 @@ class Auction:
             return 0
         header, interval_ms = block.certified.header, genesis.block_interval_ms
         is_consecutive = header.time_ms - parent_time_ms <= 2 * interval_ms
-        may_be_in_backlog = can_be_in_backlog(genesis, block, parent_time_ms)
+        may_be_in_backlog = is_consecutive or any(
+            compute_close_status(genesis, certificate) != "missed"
+            for certificate in block.time_votes.cutoff_certificates
+        )
         if (
             self.first_miss_height is None
             or is_degraded
@@ -298,16 +272,7 @@ class Auction:
             self.extension_count += 1
         self.may_be_in_backlog = may_be_in_backlog
         backlog_ms = (header.height - self.first_miss_height) * interval_ms
-        delay_ms = max(self.terms.extension_ms, backlog_ms if is_consecutive else 0)
-        self.provisional_delay_ms = delay_ms if is_dated_in_outage(genesis, block) else 0
-        return delay_ms
-
-    def is_final_at(self, height: int) -> bool:
-        """Return whether a miss at `height` that no backlog precedes would close the auction."""
-        is_repeated = (
-            self.may_be_in_backlog and height <= (self.first_miss_height or 0) + MAX_BACKLOG_BLOCKS
-        )
-        return is_final_by_terms(self.terms, self.extension_count) and not is_repeated
+        return max(self.terms.extension_ms, backlog_ms if is_consecutive else 0)
 
 
 class AuctionModel:
@@ -638,7 +603,7 @@ class AuctionModel:
         if certified_result == Result.CUTOFF_CONFLICT:
             return Result.CUTOFF_CONFLICT
         auction.replaced_cutoff_ms = auction.replaced_cutoff_ms or auction.terms.cutoff_ms
-        auction.held_terms, auction.final_cutoff_ms, auction.provisional_delay_ms = None, 0, 0
+        auction.held_terms, auction.final_cutoff_ms = None, 0
         auction.move_cutoff(postponement.cutoff_ms)
         self.lifecycle_counts["postpone"] += 1
         self.compare_auction(
@@ -843,26 +808,10 @@ class AuctionModel:
         if recovery := block.time_votes.recovery:
             self.void_lost_auctions(recovery.lost_sealing_keys, parent_time_ms, events)
         self.offer_grace_for_postponements(header.time_ms)
-        self.restart_provisional_extensions(genesis, block, parent_time_ms, events)
         self.repeat_late_resumption(header.time_ms)
         auctions = sorted(self.open_auctions, key=lambda item: (item.book.cutoff_ms, item.id))
         for _, group in groupby(auctions, key=lambda item: item.book.cutoff_ms):
             self.reach_cutoff(list(group), genesis, block, parent_time_ms, events)
-
-    def restart_provisional_extensions(
-        self, genesis: Genesis, block: Block, parent_time_ms: int, events: list[Event]
-    ) -> None:
-        provisional = [auction for auction in self.open_auctions if auction.provisional_delay_ms]
-        for auction in sorted(provisional, key=lambda item: (item.book.cutoff_ms, item.id)):
-            event = events.pop(0) if events and isinstance(events[0], AuctionChange) else None
-            actual = event.auction if isinstance(event, AuctionChange) else None
-            cutoff_ms = block.certified.header.time_ms + auction.provisional_delay_ms
-            self.extend_auction(auction, select_extended_cutoff(cutoff_ms, actual))
-            auction.may_be_in_backlog = can_be_in_backlog(genesis, block, parent_time_ms)
-            if not is_dated_in_outage(genesis, block):
-                auction.provisional_delay_ms = 0
-            self.lifecycle_counts["restart of an extension"] += 1
-            self.compare_auction(actual, auction, None)
 
     def reach_cutoff(
         self,
@@ -878,7 +827,7 @@ class AuctionModel:
         for auction in auctions:
             terms = auction.terms
             if header.time_ms < terms.cutoff_ms:
-                auction.book.observe_close(genesis, block, auction.is_final_at(header.height + 1))
+                auction.book.observe_close(genesis, block)
                 continue
             delay_ms = self.hold_cutoff(auction, header.time_ms) or auction.plan_extension(
                 genesis, block, parent_time_ms
@@ -905,7 +854,9 @@ class AuctionModel:
             events[:] = [item for item in events if item not in changes]
             actual = changes[-1].auction if changes else None
             if rule == OutageRule.EXTEND:
-                cutoff_ms = select_extended_cutoff(header.time_ms + delay_ms, actual)
+                cutoff_ms = header.time_ms + delay_ms
+                if actual and 0 < actual.terms.cutoff_ms - cutoff_ms <= MAX_CUTOFF_SHIFT_MS:
+                    cutoff_ms = actual.terms.cutoff_ms
                 self.extend_auction(auction, cutoff_ms)
             elif rule == OutageRule.VOID:
                 auction.book.closing_height = header.height

@@ -1,14 +1,13 @@
 """Promises about the status of a cutoff's close, and about the bids that it covers."""
 
 from collections import Counter
-from collections.abc import Iterator
 
 from ..evidence import Evidence
-from ..formats.auctions import CloseStatus, SealedAuction
+from ..formats.auctions import CloseStatus
 from ..formats.cutoff_certificates import compute_close_status, list_unconfirmed_validators
 from ..formats.events import AuctionChange
 from ..formats.transactions import Transaction
-from .auction_model import GUARD_MS, is_final_by_terms, limit_close_status
+from .auction_model import GUARD_MS, limit_close_status
 from .auctions import add_counts
 from .availability import (
     INJECTION_MARGIN_MS,
@@ -18,19 +17,15 @@ from .availability import (
     list_auction_times,
     list_healthy_validators,
 )
-from .ledger_model import replay_chain
 from .verdict import Verdict
 
 
-def map_close_statuses(evidence: Evidence, is_final: bool = False) -> dict[int, CloseStatus]:
-    """Return, by cutoff_ms, the status that each certificate proves. Other closes are missed.
-
-    `is_final` selects the status of an auction that a miss would close.
-    """
+def map_close_statuses(evidence: Evidence) -> dict[int, CloseStatus]:
+    """Return, by cutoff_ms, the status that each certificate proves. Other closes are missed."""
     statuses = {}
     for block in evidence.blocks:
         for certificate in block.time_votes.cutoff_certificates:
-            name = compute_close_status(evidence.genesis, certificate, is_final)
+            name = compute_close_status(evidence.genesis, certificate)
             statuses[certificate.close_ms + GUARD_MS] = CloseStatus[name.upper()]
     return statuses
 
@@ -46,24 +41,14 @@ def map_confirmed_validators(evidence: Evidence) -> dict[int, set[int]]:
     }
 
 
-def iter_sealed_auctions(evidence: Evidence) -> Iterator[SealedAuction]:
-    events = (event for content in evidence.contents.values() for event in content.events)
-    return (event.auction for event in events if isinstance(event, AuctionChange))
-
-
 def check_close_status(evidence: Evidence) -> Verdict:
     """Every event of a closed auction states the status that the cutoff certificate proves."""
-    verdict, names, models = Verdict(), {}, replay_chain(evidence).sealed.auctions
-    statuses = {is_final: map_close_statuses(evidence, is_final) for is_final in (False, True)}
-    for auction in iter_sealed_auctions(evidence):
-        if (closing_height := auction.summary.closing_height) is not None:
-            # The model knows whether a miss would have repeated its last extension.
-            is_final = (
-                models[auction.id].is_final_at(closing_height)
-                if auction.id in models
-                else is_final_by_terms(auction.terms, auction.extension_count)
-            )
-            expected = statuses[is_final].get(auction.terms.cutoff_ms, CloseStatus.MISSED)
+    verdict, statuses = Verdict(), map_close_statuses(evidence)
+    names = {}
+    for event in (event for content in evidence.contents.values() for event in content.events):
+        if isinstance(event, AuctionChange) and event.auction.summary.closing_height is not None:
+            auction = event.auction
+            expected = statuses.get(auction.terms.cutoff_ms, CloseStatus.MISSED)
             # `auction_lifecycle` compares these validators with the model's.
             expected = limit_close_status(expected, auction.summary.unconfirmed_validators)
             names[auction.id] = expected.name.lower()
@@ -110,12 +95,10 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
     Only a fault of the accepting validator excuses it, and only if that one is unconfirmed.
     If it is confirmed, a lost bid makes the close a wrong answer.
     """
-    verdict = Verdict()
+    verdict, statuses = Verdict(), map_close_statuses(evidence)
     if evidence.faults is None:
         return verdict
-    statuses = {is_final: map_close_statuses(evidence, is_final) for is_final in (False, True)}
-    are_final = {it.id: is_final_by_terms(it.terms, 0) for it in iter_sealed_auctions(evidence)}
-    auctions, judged_bids, accepted_ids = list_auction_times(evidence), {}, set()
+    auctions, cutoffs_ms, accepted_ids = list_auction_times(evidence), {}, set()
     confirmed, confirmed_ids = map_confirmed_validators(evidence), set()
     for submission in evidence.submissions:
         match submission.content, submission.accepted_ms:
@@ -133,13 +116,13 @@ def check_accepted_bids(evidence: Evidence) -> Verdict:
                     if is_confirmed or not is_cut_off(
                         evidence, submission.validator, time_ms, cutoff_ms
                     ):
-                        judged_bids[bid_id] = cutoff_ms, are_final.get(auction_id, True)
-    verdict.skipped_count = len(accepted_ids) - len(judged_bids)
+                        cutoffs_ms[bid_id] = cutoff_ms
+    verdict.skipped_count = len(accepted_ids) - len(cutoffs_ms)
     lost_counts: Counter[str] = Counter()
-    for bid_id, (cutoff_ms, is_final) in judged_bids.items():
+    for bid_id, cutoff_ms in cutoffs_ms.items():
         position = evidence.positions_by_id.get(bid_id)
         is_counted = position is not None and position.header.time_ms < cutoff_ms
-        status = statuses[is_final].get(cutoff_ms, CloseStatus.MISSED)
+        status = statuses.get(cutoff_ms, CloseStatus.MISSED)
         lost_counts[f"lost in a {status.name.lower()} close"] += not is_counted
         verdict.add_case(
             is_counted or status in (CloseStatus.DEGRADED, CloseStatus.MISSED),

@@ -129,7 +129,6 @@ class SealedAuction:
     phase: int
     result: AuctionResult | None
     void_reason: int | None
-    extension_count: int
 
 
 @dataclass(frozen=True)
@@ -285,9 +284,9 @@ def read_sealed_auction(reader: Reader) -> SealedAuction:
         result = AuctionResult(reader.read_option("i"), *reader.read_fields("QBIIIQ"))
     elif phase == Phase.VOIDED:
         reason = reader.read_integer(1)
-    extension_count, _ = reader.read_fields("IQ")  # last_activity_height
+    reader.read_array(4 + 8)  # extension_count, last_activity_height
     return SealedAuction(
-        auction_id, summary, terms, sealing_key, opening_key, phase, result, reason, extension_count
+        auction_id, summary, terms, sealing_key, opening_key, phase, result, reason
     )
 
 

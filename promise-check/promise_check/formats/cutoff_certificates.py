@@ -46,7 +46,6 @@ class BidStatement:
     encoding: bytes
     last_slot_ms: int | None
     is_overloaded: bool
-    is_outage_vote: bool
 
 
 @dataclass(frozen=True)
@@ -100,11 +99,9 @@ def read_list_digests(reader: Reader) -> tuple[bytes, ...]:
 
 def read_bid_statement(reader: Reader) -> BidStatement:
     start = reader.offset
-    has_last_slot, is_overloaded, is_outage_vote = reader.read_shared_tag(3)
+    has_last_slot, is_overloaded = reader.read_shared_tag()
     last_slot_ms = reader.read_integer(8) if has_last_slot else None
-    return BidStatement(
-        reader.data[start : reader.offset], last_slot_ms, is_overloaded, is_outage_vote
-    )
+    return BidStatement(reader.data[start : reader.offset], last_slot_ms, is_overloaded)
 
 
 def read_cutoff_certificate(reader: Reader, rules_version: int) -> CutoffCertificate:
@@ -162,7 +159,7 @@ def list_unconfirmed_validators(genesis: Genesis, certificate: CutoffCertificate
     )
     unconfirmed = {index for index, stake in enumerate(genesis.stakes) if stake}
     for vote, statement in zip(votes.votes, certificate.bid_statements, strict=True):
-        last_slot_ms = None if statement.is_outage_vote else statement.last_slot_ms
+        last_slot_ms = statement.last_slot_ms
         needed = {
             slot_ms: batch_id
             for batch_id in votes.list_batches(vote)
@@ -181,32 +178,22 @@ def list_overloaded_validators(certificate: CutoffCertificate) -> frozenset[int]
     return frozenset(vote.validator for vote, statement in votes if statement.is_overloaded)
 
 
-def list_voters(certificate: CutoffCertificate, counts_outage_votes: bool) -> set[int]:
-    votes = zip(certificate.votes.votes, certificate.bid_statements, strict=True)
-    return {vote.validator for vote, it in votes if counts_outage_votes or not it.is_outage_vote}
-
-
-def has_min_stake(genesis: Genesis, certificate: CutoffCertificate, voters: Iterable[int]) -> bool:
-    stake = genesis.sum_stake(voters)
+def is_close_missed(
+    genesis: Genesis, certificate: CutoffCertificate, omitted_voters: Iterable[int] = ()
+) -> bool:
+    voters = [vote.validator for vote in certificate.votes.votes]
+    stake = genesis.sum_stake([*voters, *omitted_voters])
     if certificate.rules_version < 4:
-        return stake > genesis.get_max_faulty_stake()
-    return stake >= sum(genesis.stakes) - 2 * genesis.get_max_faulty_stake()
+        return stake <= genesis.get_max_faulty_stake()
+    return stake < sum(genesis.stakes) - 2 * genesis.get_max_faulty_stake()
 
 
-def is_close_missed(genesis: Genesis, certificate: CutoffCertificate) -> bool:
-    """Outage votes count toward a block only if the certificate supports a batch."""
-    has_support = bool(list_supported_batches(genesis, certificate))
-    return not has_min_stake(genesis, certificate, list_voters(certificate, has_support))
-
-
-def compute_close_status(genesis: Genesis, certificate: CutoffCertificate, is_final: bool) -> str:
-    """`is_final` is whether a miss would close the auction. Only then do outage votes count."""
+def compute_close_status(genesis: Genesis, certificate: CutoffCertificate) -> str:
     omitted, max_faulty_stake = map_omitted_owners(certificate), genesis.get_max_faulty_stake()
-    voters = list_voters(certificate, is_final)
-    if is_close_missed(genesis, certificate) or not has_min_stake(genesis, certificate, voters):
+    if is_close_missed(genesis, certificate):
         return "missed"
     has_enough_lists = all(
-        genesis.sum_stake(voter for voter in voters if owner not in omitted[voter])
+        genesis.sum_stake(voter for voter in omitted if owner not in omitted[voter])
         > 2 * max_faulty_stake
         for owner in range(len(genesis.stakes))
     )
@@ -227,7 +214,7 @@ def verify_coverage(genesis: Genesis, certificate: CutoffCertificate) -> None:
     uncovered = {
         voter for voter, uncited in cited if voter not in omitted or omitted[voter] - uncited
     } - list_equivocators(certificate)
-    is_missed = not omitted and not has_min_stake(genesis, certificate, uncovered)
+    is_missed = not omitted and is_close_missed(genesis, certificate, uncovered)
     require_condition(is_missed or not uncovered, f"cited cutoff votes are omitted: {uncovered}")
 
 

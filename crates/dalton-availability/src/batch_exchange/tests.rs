@@ -160,14 +160,14 @@ fn a_second_batch_for_a_slot_excludes_its_owner_until_the_penalty_ends() {
 }
 
 #[test]
-fn a_pooled_cutoff_needs_valid_signatures() {
+fn a_pooled_cutoff_needs_valid_signatures_and_no_valid_creation_that_is_not_final() {
     let cutoff_ms = get_time(3000);
     let operations = [
         Operation::AnnounceAuction { open_ms: Timestamp(0), cutoff_ms },
         Operation::CreateAuction { terms: Box::new(testing::create_auction_terms(cutoff_ms)) },
     ];
     for (are_valid, expected) in
-        [([true, false], Some(cutoff_ms)), ([false, true], Some(cutoff_ms)), ([false, false], None)]
+        [([true, false], Some(cutoff_ms)), ([true, true], None), ([false, false], None)]
     {
         let mut fixture = Fixture::new();
         let mut results = Vec::new();

@@ -15,7 +15,7 @@ use std::time::Duration;
 use dalton_replica::{ChainView, PendingBlock, Timer, log_invalid_message};
 use dalton_types::{
     BID_SLOT_WINDOW_MS, Batch, BatchId, BlockBatch, BlockRecord, CheckedBatch, Digest,
-    MonotonicTime, Stake, Timestamp, ValidatorIndex, ValidatorMask,
+    MonotonicTime, RequestedCutoff, Stake, Timestamp, ValidatorIndex, ValidatorMask,
 };
 
 use super::BatchExchange;
@@ -179,8 +179,8 @@ impl BatchExchange {
         Some(deadline)
     }
 
-    /// Returns the earliest cutoff within [`BID_SLOT_WINDOW_MS`] that the pooled creations request.
-    /// Call this at each tick while commits pause.
+    /// Returns the earliest cutoff within [`BID_SLOT_WINDOW_MS`] that the pooled creations request, if it
+    /// is final for all of them. Call this at each tick while commits pause.
     ///
     /// Only verified batches count. Liars can withhold attestations, so it verifies them one window earlier.
     pub fn find_pooled_cutoff(
@@ -189,18 +189,20 @@ impl BatchExchange {
         chain: &impl ChainView,
     ) -> Option<Timestamp> {
         let now_ms = env.now.to_timestamp();
+        let first = RequestedCutoff { cutoff_ms: now_ms.add_ms(1), is_final: false };
         let find_cutoff = |pooled: &PooledBatch, span_ms| {
-            let cutoffs_ms = pooled.load_requested_cutoffs(chain.get_application());
-            cutoffs_ms.range(now_ms.add_ms(1)..=now_ms.add_ms(span_ms)).next().copied()
+            let next =
+                *pooled.load_requested_cutoffs(chain.get_application()).range(first..).next()?;
+            (next.cutoff_ms <= now_ms.add_ms(span_ms)).then_some(next)
         };
         let (verified, unverified): (Vec<_>, Vec<_>) = (self.pool.iter_batches())
             .filter(|pooled| find_cutoff(pooled, 2 * BID_SLOT_WINDOW_MS).is_some())
             .partition(|pooled| pooled.state == SignatureState::Known);
-        let next_ms = verified.iter().filter_map(|it| find_cutoff(it, BID_SLOT_WINDOW_MS)).min();
+        let next = verified.iter().filter_map(|it| find_cutoff(it, BID_SLOT_WINDOW_MS)).min();
         for id in Vec::from_iter(unverified.iter().map(|pooled| pooled.batch.id)) {
             self.queue_verification(env, chain, id);
         }
-        next_ms
+        next.filter(|next| next.is_final).map(|next| next.cutoff_ms)
     }
 
     pub fn handle_verification_timer(&mut self, env: &mut Environment) {

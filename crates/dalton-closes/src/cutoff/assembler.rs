@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use dalton_types::{
-    BatchId, ChainContext, Citations, CloseStatus, CountedVotes, CutoffCertificate, CutoffReport,
+    BatchId, ChainContext, Citations, CloseStatus, CutoffCertificate, CutoffReport,
     CutoffReportContent, MissingContent, MissingStatement, MonotonicTime, RulesVersion, Stake,
     Timestamp, ValidatorIndex,
 };
@@ -93,7 +93,7 @@ impl Assembler {
             // Until the leader has reported, votes that make the close complete may be in flight.
             if self.reports.contains_key(&context.env.identity.index)
                 || matches!(
-                    certificate.get_status(chain, RulesVersion::CURRENT, CountedVotes::Regular),
+                    certificate.get_status(chain, RulesVersion::CURRENT),
                     CloseStatus::Complete | CloseStatus::Partial
                 )
             {

@@ -15,8 +15,7 @@ use std::time::Duration;
 use dalton_replica::{BatchLookup, BatchSource, ChainView, MAX_EXECUTION_DEPTH, OwnedEnvironment};
 use dalton_types::Derivation;
 use dalton_types::{
-    BatchId, ChainContext, CutoffCertificate, MonotonicTime, RulesVersion, SignedBatchId,
-    TimeVoteSet, Timestamp,
+    BatchId, ChainContext, CutoffCertificate, MonotonicTime, SignedBatchId, TimeVoteSet, Timestamp,
 };
 
 use super::CutoffMessage;
@@ -79,8 +78,8 @@ impl Prefetch {
 
     pub fn from_own_certificate(context: &ChainContext, certificate: &CutoffCertificate) -> Self {
         let prefetch = Self::new(context, certificate.close_ms, certificate.votes.clone());
-        let has_block = certificate.has_block(context, RulesVersion::CURRENT);
-        Self { unannounced: has_block.then(|| certificate.clone()), ..prefetch }
+        let has_votes = certificate.find_time_ms(context).is_some();
+        Self { unannounced: has_votes.then(|| certificate.clone()), ..prefetch }
     }
 
     /// Returns the batches to request from everyone, at most once and only for an own certificate.

@@ -185,8 +185,7 @@ impl Cluster {
     }
 
     fn derive_close(&self, certificate: CutoffCertificate) -> (CloseStatus, Vec<BatchId>) {
-        let status =
-            certificate.get_status(&self.chain.context, RulesVersion::CURRENT, CountedVotes::All);
+        let status = certificate.get_status(&self.chain.context, RulesVersion::CURRENT);
         let quorum = TimeVoteSet::pack(&self.chain.sign_time_votes(GENESIS_TIME_MS, CLOSE_MS, &[]));
         let votes = BlockVotes { cutoff_certificates: vec![certificate], ..quorum.into() };
         (status, Derivation::from_block_votes(&self.chain.context, &votes).supported_batches)
@@ -217,10 +216,7 @@ fn an_owner_is_unconfirmed_if_its_bid_reached_at_most_f_stake() {
         BYZANTINE.iter().for_each(|&voter| cluster.send_byzantine_vote(voter, 0, &[]));
         let (mut certificate, context) =
             (cluster.run_exchange(10).unwrap(), &cluster.chain.context);
-        assert_eq!(
-            certificate.get_status(context, RulesVersion::CURRENT, CountedVotes::All),
-            status
-        );
+        assert_eq!(certificate.get_status(context, RulesVersion::CURRENT), status);
         assert_eq!(certificate.list_unconfirmed_validators(context), unconfirmed);
         let flagged = BidStatement { is_overloaded: true, ..certificate.bid_statements[1] };
         for statement in [flagged, BidStatement::from_last_slot(Timestamp(0))] {
@@ -416,30 +412,6 @@ fn statements_count_only_after_a_fetch_failure_or_an_answer_from_every_reachable
         let certificate = certifier.get_certificate(CLOSE_MS).unwrap();
         assert_eq!(certificate.list_missing(&cluster.chain.context), [lost]);
     }
-}
-
-/// Whether a certificate has a block is quadratic in lengths that only its verification bounds.
-#[test]
-fn a_certificate_is_verified_before_its_block_rules_out_the_next() {
-    let mut cluster = Cluster::new();
-    cluster.cast_votes(0..5);
-    let (first, chain) = (cluster.run_exchange(600).unwrap(), &cluster.chain);
-    let (close_ms, citations) = (CLOSE_MS.add_ms(100), &Citations::default());
-    let sign_report = |(index, key): (u16, &PrivateKey)| {
-        let content = CutoffReportContent { configuration_number: 0, close_ms, citations };
-        let signature = chain.context.sign_message(key, &content);
-        CutoffReport { validator: ValidatorIndex(index), citations: citations.clone(), signature }
-    };
-    let reports = (0..).zip(&chain.validator_keys).map(sign_report).collect();
-    let missed = CutoffCertificate { close_ms, reports, ..CutoffCertificate::default() };
-    let verify_block = |first| {
-        let quorum = TimeVoteSet::pack(&chain.sign_time_votes(GENESIS_TIME_MS, close_ms, &[]));
-        let cutoff_certificates = vec![first, missed.clone()];
-        BlockVotes { cutoff_certificates, ..quorum.into() }.verify(&chain.context)
-    };
-    let malformed = CutoffCertificate { omitted_lists: Vec::new(), ..first.clone() };
-    assert_eq!(verify_block(first), Err(TimeVoteError::MisplacedCutoffCertificate));
-    assert_eq!(verify_block(malformed), Err(TimeVoteError::MalformedCutoffCertificate(CLOSE_MS)));
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::ops::Range;
 use dalton_replica::schedule::iter_cutoff_closes;
 use dalton_replica::{BatchLookup, BatchSource, ChainView, OwnedEnvironment, Timer};
 use dalton_types::{
-    BatchId, BlockHeader, BlockVotes, CUTOFF_GUARD_MS, CloseStatus, CountedVotes,
-    CutoffCertificate, Derivation, Digest, RulesVersion, Timestamp, Transaction, VotePin,
+    BatchId, BlockHeader, BlockVotes, CUTOFF_GUARD_MS, CloseStatus, CutoffCertificate, Derivation,
+    Digest, RulesVersion, Timestamp, Transaction, VotePin,
 };
 
 use super::Proposer;
@@ -136,8 +136,7 @@ impl Proposer {
             votes.cutoff_certificates.first()
             && pinned.closes_ms.is_none()
             && VotePin::have_witness(context, &pins, close_ms)
-            && certificate.get_status(context, votes.rules_version, CountedVotes::All)
-                != CloseStatus::Complete
+            && certificate.get_status(context, votes.rules_version) != CloseStatus::Complete
         {
             let derivation = Derivation::from_block_votes(context, &votes);
             let ids = batches.select_batches(env, chain, &derivation, parent);

@@ -1,5 +1,4 @@
-//! An exhaustive search of one cutoff close, with view changes, a restart and a new configuration, or
-//! with outage votes.
+//! An exhaustive search of one cutoff close, with view changes, a restart and a new configuration.
 //!
 //! Production code decides which blocks are valid and what they hold. The properties must hold for
 //! every valid block that any leader can assemble in any state, and so for the one that commits.
@@ -14,7 +13,7 @@ use dalton_types::CloseStatus;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::proposals::{Block, Proposals};
-use crate::validators::{Action, HONEST_COUNT, State, Vote};
+use crate::validators::{Action, HONEST_COUNT, State};
 
 const TIMELY_INCLUSION: &str = "a timely bid counts with one honest validator late";
 const TRUE_STATUS: &str = "a complete close has a bid that every honest vote lists";
@@ -23,11 +22,6 @@ const NO_BACKDATING: &str = "a batch that only the Byzantine validator lists is 
 const HONEST_TIME: &str = "block time is within the honest timestamps";
 const MINORITY_TIME: &str =
     "a cutoff's block has as many votes as one liar and one late validator leave";
-const OUTAGE_RULE: &str = "the outage rule applies if no honest validator casts a regular vote";
-const NO_FORCED_OUTAGE: &str = "the outage rule does not apply with two timely regular votes";
-const TRUE_REGULAR_STATUS: &str = "only regular votes prove that an extendable close has its bids";
-const NO_EMPTY_OUTAGE_BLOCK: &str = "outage votes give a block only if an honest one lists a batch";
-const OUTAGE_IS_SHOWN: &str = "the signer of an outage vote is unconfirmed";
 const PROGRESS: &str = "an honest leader can build the block once the validators are idle";
 
 /// By validator. The last is Byzantine.
@@ -35,15 +29,6 @@ type Stakes = [u64; HONEST_COUNT + 1];
 const EQUAL_STAKES: Stakes = [1; 4];
 /// Validator 0 alone exceeds `f`, but holds less than `S - 2f`.
 const UNEVEN_STAKES: Stakes = [4, 3, 3, 2];
-
-/// No step after the close reads a vote's outage flag, so two searches replace their product.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Faults {
-    /// View changes, a restart and a new configuration.
-    Handovers,
-    /// Any honest validator can lack a quorum at the close, and the liar sets its flag either way.
-    Outages,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Defect {
@@ -62,22 +47,16 @@ enum Defect {
     NoReportAfterRestart,
     NoReportAfterViewChange,
     NoReportInNewConfiguration,
-    OutageFlagIsIgnored,
-    OneOutageVoteMissesClose,
-    OutageVotesListNothing,
-    OutageVotesProveLists,
-    OutageVotesNeedNoSupport,
 }
 
 struct Cluster {
-    faults: Faults,
     defect: Option<Defect>,
     proposals: Proposals,
 }
 
 impl Cluster {
-    fn new(stakes: Stakes, faults: Faults, defect: Option<Defect>) -> Self {
-        Self { faults, defect, proposals: Proposals::new(stakes, faults, defect) }
+    fn new(stakes: Stakes, defect: Option<Defect>) -> Self {
+        Self { defect, proposals: Proposals::new(stakes, defect) }
     }
 
     fn has_valid_block(&self, state: &State, is_match: impl Fn(&Block) -> bool) -> bool {
@@ -95,7 +74,7 @@ impl Model for Cluster {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend(state.list_protocol_actions(self.defect));
-        actions.extend(state.list_environment_actions(self.faults));
+        actions.extend(state.list_environment_actions());
         // A resend signs nothing and commutes with every other step, so one order suffices.
         if let Some(&resend) = actions.iter().find(|it| matches!(it, Action::ResendReport(_))) {
             *actions = vec![resend];
@@ -107,7 +86,7 @@ impl Model for Cluster {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let mut properties = vec![
+        vec![
             Property::<Self>::always(TIMELY_INCLUSION, |model, state| {
                 !state.is_bid_timely() || !model.has_valid_block(state, |block| !block.counts_bid)
             }),
@@ -137,6 +116,11 @@ impl Model for Cluster {
                 !state.list_protocol_actions(model.defect).is_empty()
                     || model.proposals.can_honest_leader_propose(state)
             }),
+            Property::<Self>::sometimes("a bid counts after every fault", |model, state| {
+                state.has_every_fault()
+                    && state.is_bid_timely()
+                    && model.has_valid_block(state, |block| block.counts_bid)
+            }),
             Property::<Self>::sometimes(
                 "an owner is confirmed in a partial close",
                 |model, state| {
@@ -148,83 +132,22 @@ impl Model for Cluster {
             Property::<Self>::sometimes("a close is missed", |model, state| {
                 model.has_valid_block(state, |block| block.status == CloseStatus::Missed)
             }),
-        ];
-        properties.extend(match self.faults {
-            Faults::Handovers => vec![Property::<Self>::sometimes(
-                "a bid counts after every fault",
-                |model, state| {
-                    state.has_every_fault()
-                        && state.is_bid_timely()
-                        && model.has_valid_block(state, |block| block.counts_bid)
-                },
-            )],
-            Faults::Outages => list_outage_properties(),
-        });
-        properties
+        ]
     }
-}
-
-fn list_outage_properties() -> Vec<Property<Cluster>> {
-    use CloseStatus::{Complete, Missed, Partial};
-    vec![
-        Property::<Cluster>::always(OUTAGE_RULE, |model, state| {
-            state.count_regular_votes() > 0
-                || !model.has_valid_block(state, |block| block.regular_status != Missed)
-        }),
-        Property::<Cluster>::always(NO_FORCED_OUTAGE, |model, state| {
-            !state.are_regular_votes_timely()
-                || !model.has_valid_block(state, |block| block.regular_status == Missed)
-        }),
-        Property::<Cluster>::always(TRUE_REGULAR_STATUS, |model, state| {
-            let is_proved = |it: &Block| matches!(it.regular_status, Complete | Partial);
-            let is_wrong = |it: &Block| {
-                is_proved(it) && (state.count_regular_votes() < 2 || it.status != it.regular_status)
-            };
-            !model.has_valid_block(state, is_wrong)
-        }),
-        Property::<Cluster>::always(NO_EMPTY_OUTAGE_BLOCK, |model, state| {
-            state.validators.iter().any(|validator| validator.vote == Vote::ListsBid)
-                || !model
-                    .has_valid_block(state, |it| it.regular_status == Missed && it.status != Missed)
-        }),
-        Property::<Cluster>::always(OUTAGE_IS_SHOWN, |model, state| {
-            !state.validators[0].is_outage_vote
-                || !model.has_valid_block(state, |it| it.confirms_owner || it.status == Complete)
-        }),
-        Property::<Cluster>::sometimes(
-            "a bid counts while the outage rule applies",
-            |model, state| {
-                state.is_bid_timely()
-                    && model
-                        .has_valid_block(state, |it| it.counts_bid && it.regular_status == Missed)
-            },
-        ),
-    ]
 }
 
 #[test]
 fn the_cutoff_rule_holds() {
-    check_properties(EQUAL_STAKES, Faults::Handovers);
+    check_properties(EQUAL_STAKES);
 }
 
 #[test]
 fn the_cutoff_rule_holds_with_uneven_stakes() {
-    check_properties(UNEVEN_STAKES, Faults::Handovers);
+    check_properties(UNEVEN_STAKES);
 }
 
-#[test]
-fn the_cutoff_rule_holds_with_outage_votes() {
-    check_properties(EQUAL_STAKES, Faults::Outages);
-}
-
-#[test]
-fn the_cutoff_rule_holds_with_outage_votes_and_uneven_stakes() {
-    check_properties(UNEVEN_STAKES, Faults::Outages);
-}
-
-fn check_properties(stakes: Stakes, faults: Faults) {
-    let checker =
-        Cluster::new(stakes, faults, None).checker().finish_when(HasDiscoveries::AnyFailures);
+fn check_properties(stakes: Stakes) {
+    let checker = Cluster::new(stakes, None).checker().finish_when(HasDiscoveries::AnyFailures);
     let checker = checker.spawn_dfs().join();
     println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
     checker.assert_properties();
@@ -249,29 +172,11 @@ fn every_planted_defect_is_found() {
         (Defect::NoReportAfterViewChange, PROGRESS),
         (Defect::NoReportInNewConfiguration, PROGRESS),
     ] {
-        assert_defect_is_found(Faults::Handovers, defect, property);
+        let is_found = HasDiscoveries::AllOf(BTreeSet::from([property]));
+        let stakes = if property == MINORITY_TIME { UNEVEN_STAKES } else { EQUAL_STAKES };
+        let checker =
+            Cluster::new(stakes, Some(defect)).checker().finish_when(is_found).spawn_dfs().join();
+        let path = checker.discovery(property).unwrap_or_else(|| panic!("{defect:?} is not found"));
+        println!("{defect:?} violates \"{property}\": {:?}", path.into_actions());
     }
-}
-
-#[test]
-fn every_planted_defect_of_outage_votes_is_found() {
-    for (defect, property) in [
-        (Defect::OutageFlagIsIgnored, OUTAGE_RULE),
-        (Defect::OutageFlagIsIgnored, OUTAGE_IS_SHOWN),
-        (Defect::OneOutageVoteMissesClose, NO_FORCED_OUTAGE),
-        (Defect::OutageVotesListNothing, TIMELY_INCLUSION),
-        (Defect::OutageVotesProveLists, TRUE_REGULAR_STATUS),
-        (Defect::OutageVotesNeedNoSupport, NO_EMPTY_OUTAGE_BLOCK),
-    ] {
-        assert_defect_is_found(Faults::Outages, defect, property);
-    }
-}
-
-fn assert_defect_is_found(faults: Faults, defect: Defect, property: &'static str) {
-    let is_found = HasDiscoveries::AllOf(BTreeSet::from([property]));
-    let stakes = if property == MINORITY_TIME { UNEVEN_STAKES } else { EQUAL_STAKES };
-    let checker = Cluster::new(stakes, faults, Some(defect)).checker();
-    let checker = checker.finish_when(is_found).spawn_dfs().join();
-    let path = checker.discovery(property).unwrap_or_else(|| panic!("{defect:?} is not found"));
-    println!("{defect:?} violates \"{property}\": {:?}", path.into_actions());
 }

@@ -8,7 +8,7 @@ use dalton_types::testing::{GENESIS_TIME_MS, TestChain};
 use dalton_types::*;
 
 use crate::validators::{Coverage, Coverages, HONEST_COUNT, State, Vote, combine_coverages};
-use crate::{Defect, Faults, Stakes};
+use crate::{Defect, Stakes};
 
 const CLOSE_MS: Timestamp = GENESIS_TIME_MS.add_ms(100);
 const CUTOFF_MS: Timestamp = CLOSE_MS.add_ms(CUTOFF_GUARD_MS);
@@ -35,9 +35,7 @@ pub struct Block {
     pub counts_bid: bool,
     pub has_backdated_batch: bool,
     pub is_time_honest: bool,
-    /// Of an auction that a miss would close, and of one that it would extend or void.
     pub status: CloseStatus,
-    pub regular_status: CloseStatus,
     pub confirms_owner: bool,
     /// Of the votes that give its time and batches.
     pub voter_count: usize,
@@ -47,17 +45,15 @@ pub struct Block {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Statements {
     votes: [Vote; HONEST_COUNT],
-    outage_flags: [bool; HONEST_COUNT],
     reports: [Option<Coverages>; HONEST_COUNT],
     missing: [bool; HONEST_COUNT],
 }
 
-/// The Byzantine validator's cutoff vote, if it takes part: its delay, its list and its outage flag.
-type ByzantineVote<'a> = Option<(u64, &'a [BatchId], bool)>;
+/// The Byzantine validator's cutoff vote, if it takes part: its delay and its list.
+type ByzantineVote<'a> = Option<(u64, &'a [BatchId])>;
 
 pub struct Proposals {
     context: ChainContext,
-    faults: Faults,
     defect: Option<Defect>,
     valid_blocks: Mutex<HashMap<Statements, Vec<Block>>>,
 }
@@ -108,18 +104,12 @@ fn create_certificate(
         omitted_lists.push(ListDigest::iter_lists(&omitted).map(|(digest, _)| digest).collect());
         votes.push(vote);
     }
-    votes.extend(byzantine_vote.map(|(delay_ms, ids, _)| create_vote(BYZANTINE, delay_ms, ids)));
+    votes.extend(byzantine_vote.map(|(delay_ms, ids)| create_vote(BYZANTINE, delay_ms, ids)));
     omitted_lists.resize(votes.len(), Vec::new());
     let get_bid_statement = |vote: &TimeVote| {
         let has_own_bid =
             vote.reading.validator == BID.owner && statements.votes[0] == Vote::ListsBid;
-        let last_slot_ms = if has_own_bid { BID.flush_ms } else { Timestamp(0) };
-        let is_outage_vote = match statements.outage_flags.get(vote.reading.validator.to_usize()) {
-            Some(&is_outage_vote) => is_outage_vote,
-            None => byzantine_vote.is_some_and(|(.., is_outage_vote)| is_outage_vote),
-        };
-        // An honest outage vote names no slot. These do, to show that the flag alone suffices.
-        BidStatement { is_outage_vote, ..BidStatement::from_last_slot(last_slot_ms) }
+        BidStatement::from_last_slot(if has_own_bid { BID.flush_ms } else { Timestamp(0) })
     };
     let bid_statements = votes.iter().map(get_bid_statement).collect();
     let votes = TimeVoteSet::pack(&votes);
@@ -140,16 +130,15 @@ fn create_certificate(
 }
 
 impl Proposals {
-    pub fn new(stakes: Stakes, faults: Faults, defect: Option<Defect>) -> Self {
+    pub fn new(stakes: Stakes, defect: Option<Defect>) -> Self {
         let chain = ChainContext::clone(&TestChain::new(&stakes, 1).context);
         let context = ChainContext { scheme: Arc::new(AcceptingScheme), ..chain };
-        Self { context, faults, defect, valid_blocks: Mutex::default() }
+        Self { context, defect, valid_blocks: Mutex::default() }
     }
 
     /// A Byzantine leader has every statement ever signed, in whichever view it was sent.
     pub fn list_valid_blocks(&self, state: &State) -> Vec<Block> {
         let votes = state.validators.map(|validator| validator.vote);
-        let outage_flags = state.validators.map(|validator| validator.is_outage_vote);
         let signed_missing = state.validators.map(|validator| validator.has_signed_missing);
         let has_missing_quorum = signed_missing.iter().filter(|&&is_signed| is_signed).count() >= 2;
         let mut selections = vec![[None; HONEST_COUNT]];
@@ -166,12 +155,8 @@ impl Proposals {
         for reports in selections {
             // It makes no difference who has signed, as long as they are a quorum.
             for is_missing in [false, has_missing_quorum] {
-                let statements = Statements {
-                    votes,
-                    outage_flags,
-                    reports,
-                    missing: [is_missing, is_missing, false],
-                };
+                let statements =
+                    Statements { votes, reports, missing: [is_missing, is_missing, false] };
                 blocks.extend(
                     &*cache.entry(statements).or_insert_with(|| self.search_blocks(&statements)),
                 );
@@ -192,9 +177,7 @@ impl Proposals {
         });
         let is_missing = state.validators.iter().all(|validator| validator.has_signed_missing);
         let votes = state.validators.map(|validator| validator.vote);
-        let outage_flags = state.validators.map(|validator| validator.is_outage_vote);
-        let statements =
-            Statements { votes, outage_flags, reports, missing: [is_missing; HONEST_COUNT] };
+        let statements = Statements { votes, reports, missing: [is_missing; HONEST_COUNT] };
         // A leader replaces a time vote whose batch it cannot fetch with the voter's next one.
         let get_vote = |index: usize| match state.validators[index].has_restarted {
             true => create_honest_vote(index, Vote::Late),
@@ -204,7 +187,7 @@ impl Proposals {
         let first_quorum =
             Vec::from_iter((0..HONEST_COUNT).map(|it| create_honest_vote(it, votes[it])));
         let is_held = state.validators.iter().any(|validator| validator.holds_bid);
-        self.iter_byzantine_votes(&[(0, &[BID])]).all(|vote| {
+        [None, Some((0, &[BID][..]))].into_iter().all(|vote| {
             let certificate = create_certificate(&statements, shown, vote);
             let [first_block, block] = [&first_quorum, &quorum]
                 .map(|it| self.derive_block(&TimeVoteSet::pack(it), Some(certificate.clone())));
@@ -213,18 +196,6 @@ impl Proposals {
             first_block.is_some_and(|it| is_fetchable(it) || it.status == CloseStatus::Missed)
                 && block.is_some_and(is_fetchable)
         })
-    }
-
-    /// Yields no vote, and each delay and list of `contents` with each outage flag that the search covers.
-    fn iter_byzantine_votes<'a>(
-        &self,
-        contents: &'a [(u64, &'a [BatchId])],
-    ) -> impl Iterator<Item = ByzantineVote<'a>> {
-        let flags = if self.faults == Faults::Outages { &[false, true][..] } else { &[false] };
-        let votes = contents.iter().flat_map(move |&(delay_ms, ids)| {
-            flags.iter().map(move |&is_outage_vote| Some((delay_ms, ids, is_outage_vote)))
-        });
-        std::iter::once(None).chain(votes)
     }
 
     fn search_blocks(&self, statements: &Statements) -> Vec<Block> {
@@ -241,12 +212,13 @@ impl Proposals {
         let mut certificates = vec![None];
         let (silent, listing): (&[_], &[_]) = (&[BACKDATED], &[BID, BACKDATED]);
         for shown in combine_coverages(statements.votes.map(Vote::list_coverages)) {
-            for vote in self.iter_byzantine_votes(&[
-                (0, silent),
-                (24, silent),
-                (24, listing),
-                (25, listing),
-            ]) {
+            for vote in [
+                None,
+                Some((0, silent)),
+                Some((24, silent)),
+                Some((24, listing)),
+                Some((25, listing)),
+            ] {
                 let mut certificate = create_certificate(statements, shown, vote);
                 if !certificate.reports.is_empty() {
                     certificate.reports.push(create_report(BYZANTINE, Coverages::default()));
@@ -284,25 +256,6 @@ impl Proposals {
         }
     }
 
-    /// Applies the defects that treat one kind of vote as another.
-    fn misread_outage_flags(&self, mut certificate: CutoffCertificate) -> CutoffCertificate {
-        let CutoffCertificate { votes, bid_statements, .. } = &mut certificate;
-        let has_outage_vote = bid_statements.iter().any(|it| it.is_outage_vote);
-        for (vote, statement) in votes.votes.iter_mut().zip(bid_statements) {
-            match self.defect {
-                Some(Defect::OutageFlagIsIgnored) => statement.is_outage_vote = false,
-                Some(Defect::OneOutageVoteMissesClose) => {
-                    statement.is_outage_vote = has_outage_vote
-                }
-                Some(Defect::OutageVotesListNothing) if statement.is_outage_vote => {
-                    vote.bitmap.fill(0)
-                }
-                _ => {}
-            }
-        }
-        certificate
-    }
-
     fn derive_block(
         &self,
         quorum: &TimeVoteSet,
@@ -310,7 +263,6 @@ impl Proposals {
     ) -> Option<Block> {
         let (context, has_defect) = (&self.context, |defect| self.defect == Some(defect));
         quorum.verify_quorum(context).ok()?;
-        let certificate = certificate.map(|it| self.misread_outage_flags(it));
         let votes = BlockVotes {
             rules_version: match has_defect(Defect::WitnessStakeDatesBlock) {
                 true => RulesVersion::V3,
@@ -329,7 +281,6 @@ impl Proposals {
             Derivation::from_block_votes(context, &votes);
         let close = votes.find_cutoff_close(context);
         let mut status = close.map(|close| close.status);
-        let mut regular_status = close.map(|close| close.regular_status);
         let mut confirms_owner =
             close.is_some_and(|it| !it.unconfirmed_validators.contains(BID.owner));
         let has_owner_vote =
@@ -343,14 +294,6 @@ impl Proposals {
             }
             Some(Defect::StatusIsAlwaysComplete) => {
                 status = status.and(Some(CloseStatus::Complete))
-            }
-            Some(Defect::OutageVotesProveLists) => {
-                regular_status = regular_status.filter(|&it| it != CloseStatus::Missed).and(status);
-            }
-            Some(Defect::OutageVotesNeedNoSupport) => {
-                let has_min_stake = |it: &CutoffCertificate| it.votes.votes.len() >= 2;
-                let has_votes = votes.cutoff_certificates.iter().any(has_min_stake);
-                status = status.or(has_votes.then_some(CloseStatus::Degraded));
             }
             Some(Defect::OneListingSuffices) => {
                 supported_batches = votes.get_listing_votes(context).dictionary.clone();
@@ -374,7 +317,6 @@ impl Proposals {
             confirms_owner,
             voter_count: votes.get_listing_votes(context).votes.len(),
             status: status.unwrap_or(CloseStatus::Missed),
-            regular_status: regular_status.unwrap_or(CloseStatus::Missed),
         })
     }
 }

@@ -1,6 +1,6 @@
 //! What the three honest validators sign. The fourth is Byzantine, and signs anything.
 
-use crate::{Defect, Faults};
+use crate::Defect;
 
 pub const HONEST_COUNT: usize = 3;
 /// The second configuration replaces this validator's key, which voids its cutoff vote.
@@ -51,8 +51,6 @@ pub fn combine_coverages([first, second, third]: [&[Coverage]; HONEST_COUNT]) ->
 pub struct Validator {
     pub holds_bid: bool,
     pub vote: Vote,
-    /// Whether it had no quorum at its punctual vote.
-    pub is_outage_vote: bool,
     pub has_restarted: bool,
     pub has_signed_missing: bool,
     /// What it has signed in the current configuration, before and after its restart.
@@ -61,12 +59,6 @@ pub struct Validator {
     is_report_signed: bool,
     is_report_sent: bool,
     pub does_leader_hold_report: bool,
-}
-
-impl Validator {
-    fn has_regular_vote(&self) -> bool {
-        matches!(self.vote, Vote::Empty | Vote::ListsBid) && !self.is_outage_vote
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -82,8 +74,6 @@ pub enum Action {
         index: usize,
         is_punctual: bool,
     },
-    /// A punctual close without a quorum.
-    CloseInOutage(usize),
     /// Message loss and delay decide which of the others' votes it holds.
     SignReport(usize, Coverages),
     ResendReport(usize),
@@ -123,18 +113,12 @@ impl State {
         actions
     }
 
-    pub fn list_environment_actions(&self, faults: Faults) -> Vec<Action> {
+    pub fn list_environment_actions(&self) -> Vec<Action> {
         let mut actions = Vec::new();
-        if faults == Faults::Handovers {
-            actions.extend((self.configuration_number == 0).then_some(Action::ChangeConfiguration));
-            actions.push(Action::ChangeView);
-        }
-        let can_restart = faults == Faults::Handovers
-            && !self.validators.iter().any(|validator| validator.has_restarted);
+        actions.extend((self.configuration_number == 0).then_some(Action::ChangeConfiguration));
+        actions.push(Action::ChangeView);
+        let can_restart = !self.validators.iter().any(|validator| validator.has_restarted);
         for (index, validator) in self.validators.iter().enumerate() {
-            if faults == Faults::Outages && validator.vote == Vote::Pending {
-                actions.push(Action::CloseInOutage(index));
-            }
             match validator.vote {
                 Vote::Pending if !validator.holds_bid => actions.push(Action::ReceiveBid(index)),
                 Vote::Pending => {}
@@ -154,10 +138,6 @@ impl State {
                     (true, false) => Vote::Empty,
                     (true, true) => Vote::ListsBid,
                 };
-            }
-            Action::CloseInOutage(index) => {
-                self.validators[index].is_outage_vote = true;
-                return self.apply_action(Action::Close { index, is_punctual: true }, defect);
             }
             Action::SignReport(index, coverages) => {
                 let validator = &mut self.validators[index];
@@ -198,27 +178,14 @@ impl State {
 
     /// Returns whether two honest validators list the bid, cite each other and keep their memory.
     pub fn is_bid_timely(&self) -> bool {
-        self.has_timely_pair(|validator| validator.vote == Vote::ListsBid)
-    }
-
-    /// Returns whether two honest validators cast regular votes, cite each other and keep their memory.
-    pub fn are_regular_votes_timely(&self) -> bool {
-        self.has_timely_pair(Validator::has_regular_vote)
-    }
-
-    fn has_timely_pair(&self, is_counted: impl Fn(&Validator) -> bool) -> bool {
         let is_timely_with = |index: usize, other: usize| {
-            let validator = &self.validators[index];
-            is_counted(validator)
-                && !validator.has_restarted
-                && validator.reports.iter().flatten().all(|cited| cited[other] == Coverage::Whole)
+            let Validator { vote, has_restarted, reports, .. } = self.validators[index];
+            vote == Vote::ListsBid
+                && !has_restarted
+                && reports.iter().flatten().all(|coverages| coverages[other] == Coverage::Whole)
         };
         let mut pairs = [(0, 1), (0, 2), (1, 2)].into_iter();
         pairs.any(|(first, second)| is_timely_with(first, second) && is_timely_with(second, first))
-    }
-
-    pub fn count_regular_votes(&self) -> usize {
-        self.validators.iter().filter(|validator| validator.has_regular_vote()).count()
     }
 
     pub fn do_all_votes_list_bid(&self) -> bool {

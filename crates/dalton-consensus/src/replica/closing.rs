@@ -18,14 +18,6 @@ use crate::timing::{CLOSE_DEADLINE_SLACK, CUTOFF_DEADLINE_SLACK, MAX_QUEUE_DELAY
 /// After a longer stall a validator signs nothing until its clock has aligned.
 const MAX_CUTOFF_DEADLINE_LEAD_MS: u64 = 1000;
 
-/// What a validator has signed at one close.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CloseVote {
-    pub reading: TimeReading,
-    /// Whether it is only an outage vote that lists nothing, and so asks for no block.
-    pub is_empty_outage_vote: bool,
-}
-
 impl<A: Application> Replica<A> {
     /// Returns when to read the clock for [`Self::handle_close`]; `None` while voting is paused,
     /// unless a cutoff needs a vote even so.
@@ -46,15 +38,13 @@ impl<A: Application> Replica<A> {
         self.time_voter.get_handled_close() < close_ms && self.cutoffs.has_own_vote(close_ms)
     }
 
-    /// Casts and returns the vote for the last close up to `reading`, if one is due.
-    pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<CloseVote> {
+    /// Casts and returns the time vote for the last close up to `reading`, if one is due.
+    pub fn handle_close(&mut self, reading: CorrectedReading) -> Option<TimeReading> {
         self.accept_arrivals();
         // An uncommitted cutoff's close can also be a regular one, which the time vote marks as handled.
         let timestamp_ms = reading.to_timestamp();
         let outage_close_ms = self.find_outage_close(timestamp_ms).filter(|&it| it <= timestamp_ms);
-        let time_vote = self
-            .cast_time_vote(reading)
-            .map(|reading| CloseVote { reading, is_empty_outage_vote: false });
+        let time_vote = self.cast_time_vote(reading);
         let vote = time_vote.or(outage_close_ms.and_then(|it| self.cast_outage_vote(reading, it)));
         self.skips.update_own_list(&mut self.env, &self.chain, &self.time_voter);
         self.env.timers.schedule(Timer::Cutoff, self.env.now.monotonic);
@@ -101,7 +91,6 @@ impl<A: Application> Replica<A> {
             let statement = BidStatement {
                 last_slot_ms: self.batches.find_last_bid_slot(&self.env, &self.chain, close_ms),
                 is_overloaded: self.batches.timely_bids.has_refusal(&self.env, cutoff_ms),
-                is_outage_vote: false,
             };
             self.call_certifier(|cutoffs, context| {
                 cutoffs.cast_vote(context, time_reading, &batches, statement)

@@ -90,11 +90,11 @@ impl<A: Application> Replica<A> {
 
 /// Returns the search for the cutoffs that need a certificate: the committed ones, and those of
 /// uncommitted blocks at which this validator can no longer vote. A backlog can create such a cutoff,
-/// and its next block should not wait for a commit and then for the reports. `uncommitted_cutoffs` are the
+/// and its next block should not wait for a commit and then for the reports. `final_cutoffs` are the
 /// uncommitted ones at which it may still vote.
 fn get_cutoff_lookup(
     chain: &ChainState<impl Application>,
-    uncommitted_cutoffs: &BTreeSet<Timestamp>,
+    final_cutoffs: &BTreeSet<Timestamp>,
     handled_close_ms: Timestamp,
 ) -> impl Fn(Timestamp) -> Option<Timestamp> {
     let find_certified_block = || {
@@ -111,7 +111,7 @@ fn get_cutoff_lookup(
             tip.and_then(|tip| chain.get_cutoff_lookup(tip)(tip.time_ms.max(after_ms)));
         let committed = chain.get_application().find_next_cutoff(after_ms);
         let passed = uncommitted.filter(|&cutoff_ms| cutoff_ms <= handled_close_ms);
-        let pending_ms = uncommitted_cutoffs.range(after_ms.add_ms(1)..).next().copied();
-        committed.into_iter().chain(passed).chain(pending_ms).min()
+        let final_ms = final_cutoffs.range(after_ms.add_ms(1)..).next().copied();
+        committed.into_iter().chain(passed).chain(final_ms).min()
     }
 }

@@ -35,7 +35,6 @@ use dalton_types::{
     Timestamp, ValidatorIndex, Vote, VoteTarget,
 };
 
-pub use self::closing::CloseVote;
 use self::execution_job::RunningExecution;
 pub use self::handover::Handover;
 use self::load::Backlog;

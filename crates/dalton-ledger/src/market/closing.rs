@@ -139,9 +139,7 @@ impl MarketExecution<'_> {
         for &(cutoff_ms, id) in keys {
             if cutoff_ms > self.time_ms {
                 let summary = &self.market.auctions[&id].summary;
-                let is_final = self.market.is_auction_final(&id, self.height.add_blocks(1));
-                if let Some(summary) =
-                    record_cutoff_close(summary, is_final, input, &self.context.validators)
+                if let Some(summary) = record_cutoff_close(summary, input, &self.context.validators)
                 {
                     Arc::make_mut(&mut self.market.auctions[&id]).summary = summary;
                 }

@@ -49,9 +49,6 @@ impl MarketExecution<'_> {
             cutoff_ms,
             None,
         );
-        if let Some(extension) = self.market.extensions.get_mut(&id) {
-            extension.is_provisional = false;
-        }
         self.market.halt.release_cutoff(id);
         self.market.grace.record_postponement(id, summary.cutoff_ms);
         Ok(())

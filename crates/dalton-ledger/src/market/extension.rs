@@ -4,60 +4,45 @@
 //! it. A cutoff that such a block sets can be in the past when it commits, and is then missed again.
 //! Under rules version 3 that miss belongs to the same outage. It does not count as an extension,
 //! and it doubles the distance from the first miss, so that few closes are needed to pass the backlog.
-//!
-//! A block that outage votes date can commit long after its time. An extension in it is *provisional*: each
-//! following block restarts it, up to the first that is not dated in an outage. So bidders get all of it.
 
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
     AuctionId, BlockInput, CloseStatus, Height, LedgerEvent, MAX_EXTENSION_COUNT,
-    MIN_CUTOFF_SPACING_MS, OutageRule, RulesVersion, Timestamp, implement_borsh,
+    MIN_CUTOFF_SPACING_MS, OutageRule, RulesVersion, Timestamp,
 };
 
+use super::MarketExecution;
 use super::book::OpenBook;
-use super::{AuctionKey, Market, MarketExecution};
 use crate::auctions::{Auctions, find_conflicting_cutoff};
 
 /// A validator retains 256 regular time votes and 256 for cutoff closes.
 pub const MAX_BACKLOG_BLOCKS: u64 = 2 * 256 + MAX_PENDING_BLOCKS;
 /// Covers the blocks that were uncommitted when an outage began.
-pub(crate) const MAX_PENDING_BLOCKS: u64 = 64;
+const MAX_PENDING_BLOCKS: u64 = 64;
 
 /// An extension, which the state keeps while its auction is open.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Extension {
     /// The block of the outage's first miss.
     first_height: Height,
     /// Whether the block that set the cutoff can be part of a backlog.
     may_be_in_backlog: bool,
-    /// Whether that block is dated in an outage, which none is before rules version 6.
-    pub(super) is_provisional: bool,
     /// From that block to the cutoff.
     delay_ms: u64,
 }
 
-implement_borsh! { Extension { first_height, may_be_in_backlog | is_provisional, delay_ms } }
-
 impl Extension {
     /// Returns whether a miss at `height` can still belong to the same outage.
-    fn may_repeat_at(&self, height: Height) -> bool {
+    pub(super) fn may_repeat_at(&self, height: Height) -> bool {
         height <= self.first_height.add_blocks(MAX_BACKLOG_BLOCKS)
     }
-}
 
-impl Market {
-    /// Returns whether a miss at `height` that no backlog precedes would neither extend nor void the auction.
-    pub fn is_auction_final(&self, id: &AuctionId, height: Height) -> bool {
-        let is_repeated = |it: &Extension| it.may_be_in_backlog && it.may_repeat_at(height);
-        self.get_auction(id).is_none_or(|auction| match auction.terms.outage_rule {
-            OutageRule::Close => true,
-            OutageRule::ExtendThenClose { max_extension_count, .. } => {
-                auction.extension_count >= max_extension_count
-                    && !self.extensions.get(id).is_some_and(is_repeated)
-            }
-            OutageRule::Void | OutageRule::Extend { .. } => false,
-        })
+    /// Returns whether an outage that begins at the committed `height` repeats this extension, although no
+    /// backlog precedes the miss.
+    pub(super) fn repeats_after_outage_at(&self, height: Height) -> bool {
+        self.may_be_in_backlog && self.may_repeat_at(height.add_blocks(MAX_PENDING_BLOCKS))
     }
 }
 
@@ -92,8 +77,8 @@ impl MarketExecution<'_> {
             _ => return None,
         };
         let interval_ms = self.context.parameters.block_interval_ms;
-        let is_consecutive = self.is_consecutive(parent_time_ms);
-        let may_be_in_backlog = self.may_be_in_backlog(parent_time_ms, input);
+        let is_consecutive = self.time_ms.get_ms_since(parent_time_ms) <= 2 * interval_ms;
+        let may_be_in_backlog = is_consecutive || input.cutoff_close.is_some();
         let previous = self.market.extensions.get(&id).filter(|previous| {
             is_missed
                 && (previous.may_be_in_backlog || may_be_in_backlog)
@@ -106,46 +91,8 @@ impl MarketExecution<'_> {
         (previous.is_some() || auction.extension_count < max_count).then_some(Extension {
             first_height,
             may_be_in_backlog,
-            is_provisional: input.is_dated_in_outage(),
             delay_ms,
         })
-    }
-
-    fn is_consecutive(&self, parent_time_ms: Timestamp) -> bool {
-        self.time_ms.get_ms_since(parent_time_ms) <= 2 * self.context.parameters.block_interval_ms
-    }
-
-    fn may_be_in_backlog(&self, parent_time_ms: Timestamp, input: &BlockInput<'_>) -> bool {
-        self.is_consecutive(parent_time_ms) || input.cutoff_close.is_some()
-    }
-
-    /// Must be called before the block applies its cutoffs, so that no provisional cutoff is ever reached.
-    pub(super) fn restart_provisional_extensions(
-        &mut self,
-        announced: &Auctions,
-        parent_time_ms: Timestamp,
-        input: &BlockInput<'_>,
-    ) {
-        let Market { extensions, auctions, .. } = &self.market;
-        let provisional = extensions.iter().filter(|(_, extension)| extension.is_provisional);
-        let mut keys =
-            Vec::from_iter(provisional.map(|(id, _)| (auctions[id].summary.cutoff_ms, *id)));
-        keys.sort_unstable();
-        // All leave the schedule first. A conflict with one that has yet to move would reorder them.
-        let remove_book = |key: AuctionKey| (key.1, self.market.open_books.remove(&key));
-        for (id, book) in Vec::from_iter(keys.into_iter().map(remove_book)) {
-            let extension = Extension {
-                may_be_in_backlog: self.may_be_in_backlog(parent_time_ms, input),
-                is_provisional: input.is_dated_in_outage(),
-                ..self.market.extensions[&id]
-            };
-            self.extend_auction(
-                id,
-                book.expect("an extended auction is open"),
-                extension,
-                announced,
-            );
-        }
     }
 
     pub(super) fn extend_auction(
@@ -196,8 +143,6 @@ impl MarketExecution<'_> {
             Some(&(_, to_ms)) => to_ms.add_ms(MIN_CUTOFF_SPACING_MS),
             None => self.time_ms.add_ms(delay_ms),
         };
-        // Only a provisional cutoff is still ahead.
-        cutoff_ms = cutoff_ms.max(previous_ms);
         while let Some(other_ms) = find_conflicting_cutoff(announced, &self.market, cutoff_ms) {
             let is_later = other_ms > cutoff_ms;
             cutoff_ms = if is_later { other_ms } else { other_ms.add_ms(MIN_CUTOFF_SPACING_MS) };

@@ -46,8 +46,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dalton_types::{
-    AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, LoanId, PublicKey,
-    RulesVersion, SealedAuction, SealingKey, Timestamp, ValidatorIndex,
+    AuctionId, AuctionPhase, BlockInput, ChainContext, Height, LedgerEvent, LoanId, OutageRule,
+    PublicKey, RulesVersion, SealedAuction, SealingKey, Timestamp, ValidatorIndex,
 };
 
 pub(crate) use self::bidding::BidRequest;
@@ -62,8 +62,8 @@ use self::credit::CreditLines;
 pub use self::credit::{MAX_CREDIT_LINES, MAX_CREDIT_LINES_PER_AUCTIONEER};
 pub use self::deferred_books::CLOSED_BIDDERS_PER_BLOCK;
 pub(crate) use self::deferred_books::DeferredBooks;
+pub(crate) use self::extension::Extension;
 pub use self::extension::MAX_BACKLOG_BLOCKS;
-pub(crate) use self::extension::{Extension, MAX_PENDING_BLOCKS};
 pub(crate) use self::halt::Halt;
 use self::holds::Holds;
 pub(crate) use self::key_reports::KeySource;
@@ -169,6 +169,13 @@ pub(crate) struct Market {
     pub member_limits: MemberLimits,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OutageEffect {
+    Close,
+    Void,
+    Extend,
+}
+
 impl Market {
     /// Returns whether this is the default value. The newest auctions are never dropped.
     pub fn is_empty(&self) -> bool {
@@ -193,6 +200,52 @@ impl Market {
     pub fn find_next_cutoff(&self, after_ms: Timestamp) -> Option<Timestamp> {
         let first = (Timestamp(after_ms.0.checked_add(1)?), AuctionId::ZERO);
         self.open_books.range(first..).next().map(|(&(cutoff_ms, _), _)| cutoff_ms)
+    }
+
+    /// Yields what a missed close after `height` may do to each auction with this cutoff.
+    /// A backlog can precede the miss only if `height` is uncommitted, because time votes stop without a quorum.
+    fn iter_outage_effects(
+        &self,
+        cutoff_ms: Timestamp,
+        height: Height,
+        is_committed: bool,
+    ) -> impl Iterator<Item = OutageEffect> {
+        let is_repeated = move |extension: &Extension| match is_committed {
+            true => extension.repeats_after_outage_at(height),
+            false => extension.may_repeat_at(height),
+        };
+        let keys = self.open_books.range((cutoff_ms, AuctionId::ZERO)..).map(|(key, _)| key);
+        keys.take_while(move |key| key.0 == cutoff_ms).map(move |(_, id)| {
+            match self.auctions[id].terms.outage_rule {
+                OutageRule::Close => OutageEffect::Close,
+                OutageRule::Void => OutageEffect::Void,
+                OutageRule::ExtendThenClose { max_extension_count, .. }
+                    if self.auctions[id].extension_count >= max_extension_count
+                        && !self.extensions.get(id).is_some_and(is_repeated) =>
+                {
+                    OutageEffect::Close
+                }
+                OutageRule::Extend { .. } | OutageRule::ExtendThenClose { .. } => {
+                    OutageEffect::Extend
+                }
+            }
+        })
+    }
+
+    /// Returns whether a missed close after `height` would neither extend nor void an auction with this cutoff.
+    pub fn is_cutoff_final(
+        &self,
+        cutoff_ms: Timestamp,
+        height: Height,
+        is_committed: bool,
+    ) -> bool {
+        self.iter_outage_effects(cutoff_ms, height, is_committed)
+            .all(|it| it == OutageEffect::Close)
+    }
+
+    /// Returns whether a missed close after the committed `height` may extend an auction with this cutoff.
+    pub fn is_cutoff_extendable(&self, cutoff_ms: Timestamp, height: Height) -> bool {
+        self.iter_outage_effects(cutoff_ms, height, true).any(|it| it == OutageEffect::Extend)
     }
 
     pub fn list_auctions_awaiting_key(&self) -> Vec<(AuctionId, SealingKey)> {
@@ -288,7 +341,6 @@ impl<'a> MarketExecution<'a> {
             execution.update_pending_index();
         }
         execution.market.offer_grace_for_postponements(input.time_ms);
-        execution.restart_provisional_extensions(&parent.auctions, parent.time_ms, input);
         execution.repeat_late_resumption();
         execution.apply_cutoffs(&parent.auctions, parent.time_ms, input, balances);
         execution.visit_deferred_books(balances);

@@ -95,7 +95,6 @@ impl TestBlock {
         let close = CutoffClose {
             close_ms: self.time_ms,
             status,
-            regular_status: status,
             unconfirmed_validators,
             overloaded_validators: ValidatorMask::EMPTY,
         };

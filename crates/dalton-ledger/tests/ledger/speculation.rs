@@ -78,7 +78,6 @@ impl RandomChain {
                 Some(CutoffClose {
                     close_ms,
                     status,
-                    regular_status: status,
                     unconfirmed_validators: ValidatorMask::EMPTY,
                     overloaded_validators: ValidatorMask::EMPTY,
                 })

@@ -150,10 +150,8 @@ async fn protocol_thread_that_stalls_across_a_cutoff_still_votes_at_its_close() 
     let (vote_flag, mut stalled_close_ms) = (Arc::clone(&has_voted), Timestamp(0));
     let stall_before_cutoff = drop_events(move |validator, event| {
         let mut votes = validator.get_last_time_votes().iter();
-        vote_flag.fetch_or(
-            votes.any(|(it, _)| it.reading.is_cutoff_vote(stalled_close_ms)),
-            Ordering::Relaxed,
-        );
+        vote_flag
+            .fetch_or(votes.any(|(it, _)| it.is_cutoff_vote(stalled_close_ms)), Ordering::Relaxed);
         let Event::Close(reading) = event else { return false };
         let now_ms = validator.get_clock().read(*reading).to_timestamp();
         if let Some(cutoff_ms) = validator.get_ledger().find_next_cutoff(now_ms)

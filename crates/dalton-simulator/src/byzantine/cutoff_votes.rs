@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use dalton_consensus::Message;
-use dalton_consensus::cutoff::{CompactVote, CutoffAnswer, CutoffMessage};
+use dalton_consensus::cutoff::{CutoffAnswer, CutoffMessage};
 use dalton_types::{
-    Application, Batch, BatchId, BidStatement, CUTOFF_GUARD_MS, Citations, Digest,
-    MAX_FLUSH_LEAD_MS, MAX_LISTED_BATCHES_PER_OWNER, SignedBatchId, SlotKind, TimeReading,
-    Timestamp, Transaction, ValidatorIndex,
+    Application, Batch, BatchId, CUTOFF_GUARD_MS, Citations, Digest, MAX_FLUSH_LEAD_MS,
+    MAX_LISTED_BATCHES_PER_OWNER, SignedBatchId, SlotKind, TimeReading, Timestamp, Transaction,
+    ValidatorIndex,
 };
 use dalton_validator::{Action, Event, PeerMessage};
 use rand::RngExt;
@@ -50,8 +50,6 @@ enum Tactic {
     HiddenBatches,
     /// Two batches for each slot, each for half of the honest validators.
     ConflictingBatches,
-    /// An outage vote if its validator casts a regular one, and otherwise a regular one.
-    FalseOutageFlag,
 }
 
 impl Default for CutoffVotes {
@@ -116,7 +114,7 @@ impl Interceptor for CutoffVoteInterceptor {
             return context.emit_action(action);
         };
         match &**content {
-            CutoffMessage::Vote(vote) => self.send_votes(context, vote),
+            CutoffMessage::Vote(vote) => self.send_votes(context, vote.reading),
             // As leader, the validator needs the answers.
             CutoffMessage::IdRequest(_)
             | CutoffMessage::VoteRequest { .. }
@@ -168,14 +166,12 @@ impl CutoffVoteInterceptor {
         }
     }
 
-    fn send_votes(&self, context: &mut Context<'_>, own_vote: &CompactVote) {
-        let reading = own_vote.reading;
+    fn send_votes(&self, context: &mut Context<'_>, reading: TimeReading) {
         let (close_ms, plan) = (reading.close_ms, &context.coalition.plan);
         let tactic = self.tactics.get(&close_ms).copied().unwrap_or(Tactic::Withhold);
         let (batches, attack) = match tactic {
             Tactic::Withhold | Tactic::SkipLeader => (Vec::new(), Some(Attack::WithheldCutoffVote)),
             Tactic::Equivocate => (Vec::new(), Some(Attack::CutoffEquivocation)),
-            Tactic::FalseOutageFlag => (Vec::new(), Some(Attack::FalseOutageFlag)),
             Tactic::Maximal => (
                 invent_ids(context, close_ms, MAX_LISTED_BATCHES_PER_OWNER),
                 Some(Attack::UnknownBatchVote),
@@ -189,12 +185,7 @@ impl CutoffVoteInterceptor {
         };
         attack.inspect(|&attack| context.record_attack(attack));
         let leader = context.validator.get_status(context.now).leader;
-        let is_outage_vote =
-            tactic == Tactic::FalseOutageFlag && !own_vote.bid_statement.is_outage_vote;
-        let statement =
-            BidStatement { is_outage_vote, ..BidStatement::from_last_slot(Timestamp(0)) };
-        let key = context.get_key(reading.validator);
-        let mut vote = CompactVote::sign(context.get_chain(), key, reading, &batches, statement);
+        let mut vote = context.sign_cutoff_vote(reading, &batches);
         for recipient in plan.get_honest().iter_indexes().filter(|_| tactic != Tactic::Withhold) {
             if tactic == Tactic::Equivocate {
                 let previous_close_ms = vote.reading.previous_close_ms.subtract_ms(1);

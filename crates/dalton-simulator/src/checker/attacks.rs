@@ -23,7 +23,6 @@ impl AttackChecker {
             Attack::LedCutoff => increment_count(&mut figures.attacked_cutoff_count),
             Attack::WithheldCutoffVote => increment_count(&mut figures.withheld_cutoff_vote_count),
             Attack::CutoffEquivocation => increment_count(&mut figures.cutoff_equivocation_count),
-            Attack::FalseOutageFlag => increment_count(&mut figures.false_outage_flag_count),
             Attack::FalseCutoffReport => increment_count(&mut figures.false_cutoff_report_count),
             Attack::FalseMissing => increment_count(&mut figures.false_missing_count),
             Attack::ConflictingBatch => increment_count(&mut figures.conflicting_batch_count),

@@ -30,7 +30,7 @@ struct Cutoff {
     /// They count as late voters, but the bids that they accepted must count.
     lost_votes: ValidatorMask,
     has_block: bool,
-    /// What the ledger states. It is missed only if that holds for every auction that has ended there.
+    /// What the ledger states.
     status: Option<CloseStatus>,
     unconfirmed: ValidatorMask,
 }
@@ -48,8 +48,6 @@ struct Auction {
     /// From the submission of the creation to the client's outcome, or the commit of an extension.
     creation: Option<Range<ReferenceTime>>,
     creation_result: Option<TransactionResult>,
-    /// Of a sealed auction.
-    status: Option<CloseStatus>,
     /// The auction with the last cutoff that an extension set.
     extended: Option<Box<Auction>>,
 }
@@ -71,8 +69,6 @@ pub(super) struct AuctionChecker {
     committed_cutoffs: BTreeSet<ReferenceTime>,
     /// By the key of an auction's creation, its last extended cutoff and when that first committed.
     extensions: HashMap<TransactionKey, (ReferenceTime, ReferenceTime)>,
-    /// By the key of a sealed auction's creation. Outage votes can give those of one cutoff different statuses.
-    sealed_statuses: HashMap<TransactionKey, CloseStatus>,
     /// The honest validators that accepted each bid, and when.
     acceptances: HashMap<TransactionKey, Vec<(ValidatorIndex, ReferenceTime)>>,
     /// When honest validators refused each bid, and why.
@@ -88,16 +84,7 @@ impl AuctionChecker {
     pub(super) fn new(context: &Context) -> Self {
         let auctions: BTreeMap<_, _> = iter_cutoffs(&context.plan, context.measured.start)
             .map(|(index, cutoff)| {
-                (
-                    index,
-                    Auction {
-                        cutoff,
-                        creation: None,
-                        creation_result: None,
-                        status: None,
-                        extended: None,
-                    },
-                )
+                (index, Auction { cutoff, creation: None, creation_result: None, extended: None })
             })
             .collect();
         Self {
@@ -105,7 +92,6 @@ impl AuctionChecker {
             auctions,
             committed_cutoffs: BTreeSet::new(),
             extensions: HashMap::default(),
-            sealed_statuses: HashMap::default(),
             acceptances: HashMap::default(),
             refusals: HashMap::default(),
             last_close: ReferenceTime::default(),
@@ -136,9 +122,8 @@ impl AuctionChecker {
         self.refusals.entry(key).or_default().push((at, cause));
     }
 
-    pub(super) fn add_sealed_auction(&mut self, at: ReferenceTime, auction: &SealedAuction) {
-        let status = auction.summary.closing.and(auction.summary.close_status);
-        self.sealed_statuses.extend(status.map(|status| (auction.summary.id.into(), status)));
+    /// Ignores an `auction` that has its first cutoff.
+    pub(super) fn add_extension(&mut self, at: ReferenceTime, auction: &SealedAuction) {
         if auction.extension_count == 0 {
             return;
         }
@@ -172,9 +157,7 @@ impl AuctionChecker {
         status: CloseStatus,
         unconfirmed: ValidatorMask,
     ) {
-        if let Some(cutoff) = self.cutoffs.get_mut(&ReferenceTime::from_timestamp(cutoff_ms))
-            && (status != CloseStatus::Missed || cutoff.status.is_none_or(|it| it == status))
-        {
+        if let Some(cutoff) = self.cutoffs.get_mut(&ReferenceTime::from_timestamp(cutoff_ms)) {
             (cutoff.status, cutoff.unconfirmed) = (Some(status), unconfirmed);
         }
     }
@@ -205,16 +188,9 @@ impl AuctionChecker {
             } else if let Some(auction) = self.auctions.get_mut(&index) {
                 auction.creation_result = transactions.find_result(record.key);
                 auction.creation = Some(record.sent_at..record.finished_at);
-                auction.status = self.sealed_statuses.get(&record.key).copied();
                 auction.extended = self.extensions.get(&record.key).map(|&(cutoff, at)| {
                     let (creation, creation_result) = (Some(at..at), auction.creation_result);
-                    Box::new(Auction {
-                        cutoff,
-                        creation,
-                        creation_result,
-                        status: None,
-                        extended: None,
-                    })
+                    Box::new(Auction { cutoff, creation, creation_result, extended: None })
                 });
             }
         }
@@ -236,8 +212,6 @@ impl AuctionChecker {
     }
 
     fn count_auctions(&self, context: &mut Context, clocks: &ClockChecker) {
-        let notices_ms = self.extensions.values().map(|&(cutoff, at)| cutoff.get_ms_since(at));
-        context.report.sealing.extension_notice_min_ms = notices_ms.reduce(f64::min);
         for auction in self.auctions.values() {
             let timely = self.find_timely_validators(context, clocks, auction, auction.cutoff);
             let (report, cutoff) = (&mut context.report, &self.cutoffs[&auction.cutoff]);
@@ -246,7 +220,7 @@ impl AuctionChecker {
                 report.auction_count += 1;
                 report.missed_cutoff_close_count += u64::from(!cutoff.has_block);
                 let cutoff = &self.cutoffs[&auction.get_last_cutoff()];
-                match auction.status.or(cutoff.status) {
+                match cutoff.status {
                     Some(CloseStatus::Missed) => report.flagged_auction_count += 1,
                     Some(CloseStatus::Degraded) => report.degraded_auction_count += 1,
                     Some(CloseStatus::Complete | CloseStatus::Partial) | None => {}

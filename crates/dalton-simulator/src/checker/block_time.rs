@@ -31,8 +31,6 @@ struct ObservedVote {
     read_at: ReferenceTime,
     /// Whether the scenario had paused the validator at the vote's close.
     was_paused: bool,
-    /// False for an empty outage vote, which is a reading only for the block of its own close, if there is one.
-    needs_block: bool,
 }
 
 impl ObservedVote {
@@ -127,16 +125,10 @@ impl BlockTimeChecker {
         validator: ValidatorIndex,
         reading: TimeReading,
         read_at: ReferenceTime,
-        needs_block: bool,
     ) {
         let due_at = read_at.add_ms(-(reading.timestamp_ms.get_ms_since(reading.close_ms) as f64));
         let was_paused = due_at < self.resumed_at[validator.to_usize()];
-        self.votes[validator.to_usize()].push_back(ObservedVote {
-            reading,
-            read_at,
-            was_paused,
-            needs_block,
-        });
+        self.votes[validator.to_usize()].push_back(ObservedVote { reading, read_at, was_paused });
     }
 
     pub(super) fn add_resumption(&mut self, at: ReferenceTime, validators: ValidatorMask) {
@@ -160,10 +152,7 @@ impl BlockTimeChecker {
     ) -> Option<BlockClose> {
         let CommitObservation { height, time_ms, .. } = *commit;
         for votes in &mut self.votes {
-            votes.retain(|ObservedVote { reading, needs_block, .. }| {
-                let is_passed = time_ms >= reading.close_ms.add_ms(CUTOFF_GUARD_MS);
-                reading.close_ms > parent_time_ms && (*needs_block || !is_passed)
-            });
+            votes.retain(|vote| vote.reading.close_ms > parent_time_ms);
         }
         let mut votes = self.list_block_votes(&commit.readings, parent_time_ms);
         // A cutoff certificate can hold a second vote of a validator.
@@ -367,10 +356,7 @@ impl BlockTimeChecker {
         cutoff_ms: Timestamp,
         status: CloseStatus,
     ) {
-        // The close has a block if any auction says so.
-        if status != CloseStatus::Missed || !self.close_statuses.contains_key(&cutoff_ms) {
-            self.close_statuses.insert(cutoff_ms, status);
-        }
+        self.close_statuses.insert(cutoff_ms, status);
         if status == CloseStatus::Complete && self.minority_cutoffs_ms.contains(&cutoff_ms) {
             let detail = format_args!(
                 "the close of cutoff {cutoff_ms} is complete, but most honest stake did not vote at it"

@@ -166,11 +166,9 @@ impl Checker {
             }
             Observation::Attack(attack) => self.attacks.add_attack(context, at, attack),
             _ if context.plan.byzantine.contains(validator) => {}
-            Observation::TimeVote { reading, read_at }
-            | Observation::EmptyOutageVote { reading, read_at } => {
-                let needs_block = matches!(observation, Observation::TimeVote { .. });
+            Observation::TimeVote { reading, read_at } => {
                 self.chain.add_clock_reading(read_at, validator, reading);
-                self.block_time.add_vote(validator, reading, read_at, needs_block);
+                self.block_time.add_vote(validator, reading, read_at);
             }
             Observation::BatchArrival { id, clock_ms } => {
                 self.chain.add_arrival(at, validator, id, clock_ms)
@@ -232,7 +230,7 @@ impl Checker {
                 self.stages.add_boundary(at, validator, height, boundary);
             }
             Observation::SealedAuction(ref auction) => {
-                self.auctions.add_sealed_auction(at, auction);
+                self.auctions.add_extension(at, auction);
                 self.sealing.add_auction(at, auction);
             }
             Observation::ShareRelease(id) => self.sealing.add_release(context, id),

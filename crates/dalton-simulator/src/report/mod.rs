@@ -150,7 +150,6 @@ pub struct SealingFigures {
     pub key_generation_max_ms: Option<f64>,
     pub settled_auction_count: Option<u64>,
     pub extension_count: Option<u64>,
-    pub extension_notice_min_ms: Option<f64>,
     pub valid_sealed_bid_count: Option<u64>,
     pub result_max_ms: Option<f64>,
 }
@@ -167,7 +166,6 @@ pub struct AttackFigures {
     pub backdating_attempt_count: Option<u64>,
     pub withheld_cutoff_vote_count: Option<u64>,
     pub cutoff_equivocation_count: Option<u64>,
-    pub false_outage_flag_count: Option<u64>,
     pub false_cutoff_report_count: Option<u64>,
     pub false_missing_count: Option<u64>,
     pub conflicting_batch_count: Option<u64>,

@@ -1,7 +1,7 @@
 use anyhow::{Context, Result};
 use dalton_client::LookupError;
 use dalton_client::protocol::Block;
-use dalton_types::{ChainContext, CountedVotes, Height, Stake, TimeVoteSet, Timestamp};
+use dalton_types::{ChainContext, Height, Stake, TimeVoteSet, Timestamp};
 use serde_json::json;
 
 use crate::connection::{ConnectionArguments, ReaderArguments};
@@ -126,20 +126,14 @@ fn describe_block(context: &ChainContext, block: &Block) -> Result<Report> {
     );
     let mut cutoff_closes = Vec::new();
     for certificate in &block.time_votes.cutoff_certificates {
-        let [status, regular_status] = [CountedVotes::All, CountedVotes::Regular].map(|counted| {
-            json!(certificate.get_status(context, block.time_votes.rules_version, counted))
-        });
-        let close_ms = certificate.close_ms;
+        let status = certificate.get_status(context, block.time_votes.rules_version);
+        let (close_ms, status) = (certificate.close_ms, json!(status));
         text += &format!("\nThe cutoff close at {} is {status}.\n", format_time(close_ms));
-        if regular_status != status {
-            text +=
-                &format!("It is {regular_status} for an auction that a miss extends or voids.\n");
-        }
         let marker = (context.validators.get_max_faulty_stake(), "  <- a third of the stake");
         let votes = certificate
             .has_block(context, block.time_votes.rules_version)
             .then(|| describe_votes(context, &certificate.votes, time_ms, marker, &mut text));
-        cutoff_closes.push(json!({ "close_ms": close_ms, "status": status, "regular_status": regular_status, "votes": votes }));
+        cutoff_closes.push(json!({ "close_ms": close_ms, "status": status, "votes": votes }));
     }
     for (index, entry) in block.entries.iter().flatten().enumerate() {
         text += &format!("\n{index:>5}  {}  {}", entry.id, format_result(entry.result));

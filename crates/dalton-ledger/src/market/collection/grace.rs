@@ -106,9 +106,7 @@ impl Grace {
     pub fn record_cancellation(&mut self, id: AuctionId, time_ms: Timestamp) {
         self.replaced_cutoffs.remove(&id);
         let first_key = (id, GraceEnd { time_ms: time_ms.add_ms(1), is_postponement: false });
-        // A restarted extension has two offers that end in the future.
-        let keys = self.offers.range(first_key..).map(|(key, _)| *key);
-        for key in Vec::from_iter(keys.take_while(|key| key.0 == id)) {
+        if let Some(key) = self.offers.find_first_key(first_key..).filter(|key| key.0 == id) {
             self.offers[&key].last_ms = time_ms;
         }
     }
@@ -182,8 +180,7 @@ impl Market {
                 .then(|| [auctioneer].into()),
         };
         let end = GraceEnd { time_ms: cutoff_ms, is_postponement: !is_short };
-        // A restart can keep the provisional cutoff, whose offer then stands.
-        self.grace.offers.entry((id, end)).or_insert(offer);
+        self.grace.offers.insert((id, end), offer);
     }
 
     /// Removes the offers that no round can use after a block at `time_ms`.

@@ -180,20 +180,6 @@ impl Harness {
 
     /// Commits the queued transactions in a block whose time is its close.
     pub fn commit_at(&mut self, time_ms: Timestamp) -> Vec<BlockEntry> {
-        self.commit_block(time_ms, self.close_status, self.close_status)
-    }
-
-    /// Like [`Self::commit_at`], for a cutoff close that only outage votes give a block.
-    pub fn commit_outage_block(&mut self, time_ms: Timestamp) -> Vec<BlockEntry> {
-        self.commit_block(time_ms, CloseStatus::Partial, CloseStatus::Missed)
-    }
-
-    fn commit_block(
-        &mut self,
-        time_ms: Timestamp,
-        status: CloseStatus,
-        regular_status: CloseStatus,
-    ) -> Vec<BlockEntry> {
         let set_expiry = |transaction: Transaction| {
             let body =
                 TransactionBody { expiry_ms: time_ms.add_ms(1), ..transaction.get_body().clone() };
@@ -207,11 +193,10 @@ impl Harness {
         };
         let transactions: Vec<_> = self.pending.drain(..).map(set_expiry).collect();
         let block = self.fixture.create_child(time_ms, &transactions).with_closes(&[time_ms; 6]);
-        let mut block = match status {
+        let block = match self.close_status {
             CloseStatus::Missed => block,
             status => block.with_close_status(status),
         };
-        block.cutoff_close = block.cutoff_close.map(|it| CutoffClose { regular_status, ..it });
         let output = block.commit_to(&mut self.fixture.ledger);
         self.blocks.push((block, output.clone()));
         self.check_booked_balances(&transactions, &output);

@@ -13,7 +13,6 @@ mod limits;
 mod loans;
 mod member_limits;
 mod opening;
-mod outage_votes;
 mod outages;
 mod phases;
 mod random;

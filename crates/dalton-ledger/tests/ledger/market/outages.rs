@@ -83,18 +83,23 @@ fn extend_rule_moves_the_cutoff_the_schedule_and_the_maturity() {
 }
 
 #[test]
-fn auction_is_final_only_if_a_miss_would_close_it() {
+fn cutoff_is_final_only_if_a_miss_would_close_its_auction() {
     let extend_once = OutageRule::ExtendThenClose {
         extension_ms: 1_000_000,
         max_extension_count: 1,
         extends_degraded_close: false,
     };
-    let is_final = |harness: &Harness, id| harness.fixture.ledger.is_auction_final(&id);
+    let is_final = |harness: &Harness, id| {
+        harness.fixture.ledger.is_cutoff_final(harness.get_auction(id).summary.cutoff_ms)
+    };
     let extend = OutageRule::Extend { extension_ms: 3000 };
     for outage_rule in [OutageRule::Close, OutageRule::Void, extend, extend_once] {
         let mut harness = Harness::new();
         let id = harness.create_auction(AuctionTerms { outage_rule, ..harness.create_terms() });
         assert_eq!(is_final(&harness, id), outage_rule == OutageRule::Close, "{outage_rule:?}");
+        let cutoff_ms = harness.get_auction(id).summary.cutoff_ms;
+        let is_extendable = harness.fixture.ledger.is_cutoff_extendable(cutoff_ms);
+        assert_eq!(is_extendable, [extend, extend_once].contains(&outage_rule), "{outage_rule:?}");
     }
     // `gap_ms` precedes the block that extends the auction. The miss is three blocks after the vote.
     for (gap_ms, block_count, is_expected) in
@@ -129,9 +134,17 @@ fn only_a_creation_that_the_committed_state_permits_requests_a_cutoff() {
             .find_requested_cutoff(&name_signers(transaction.get_body(), &[signer]))
     };
     let (open_ms, cutoff_ms) = (Timestamp(0), terms.clearing.cutoff_ms);
-    let creation = Operation::CreateAuction { terms: Box::new(terms) };
-    for operation in [Operation::AnnounceAuction { open_ms, cutoff_ms }, creation] {
-        assert_eq!(find_cutoff(AUCTIONEER, AUCTIONEER, &operation), Some(cutoff_ms));
+    let create_auction = |outage_rule| Operation::CreateAuction {
+        terms: Box::new(AuctionTerms { outage_rule, ..terms }),
+    };
+    for (operation, is_final) in [
+        (Operation::AnnounceAuction { open_ms, cutoff_ms }, true),
+        (create_auction(OutageRule::Close), true),
+        (create_auction(OutageRule::Void), false),
+        (create_auction(OutageRule::default()), false),
+    ] {
+        let expected = Some(RequestedCutoff { cutoff_ms, is_final });
+        assert_eq!(find_cutoff(AUCTIONEER, AUCTIONEER, &operation), expected);
         assert_eq!(find_cutoff(AUCTIONEER, 1, &operation), None);
         assert_eq!(find_cutoff(1, 1, &operation), None);
     }

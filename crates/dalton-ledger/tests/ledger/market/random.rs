@@ -25,7 +25,6 @@ enum Step {
     Postpone { auction: Index, delay_ms: u64 },
     CloseNext,
     Commit { duration_ms: u64 },
-    CommitInOutage { duration_ms: u64 },
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
@@ -66,7 +65,6 @@ fn generate_step_with_controls() -> impl Strategy<Value = Step> {
         3 => (any::<Index>(), select(&[100, 3000, 20_000, 3_600_000]))
             .prop_map(|(auction, delay_ms)| Step::Postpone { auction, delay_ms }),
         1 => Just(Step::Commit { duration_ms: 6000 }),
-        2 => select(&[50, 1000, 6000]).prop_map(|duration_ms| Step::CommitInOutage { duration_ms }),
     ]
 }
 
@@ -126,9 +124,6 @@ fn apply_step(harness: &mut Harness, ids: &mut Vec<AuctionId>, step: Step) {
             }
         }
         Step::Commit { duration_ms } => drop(harness.commit_after(duration_ms)),
-        Step::CommitInOutage { duration_ms } => {
-            harness.commit_outage_block(harness.fixture.get_time_after(duration_ms));
-        }
     }
 }
 
@@ -324,8 +319,6 @@ proptest! {
         (1..4).for_each(|bidder| harness.set_credit_limit(bidder, 900_000));
         let mut ids = vec![harness.create_auction(harness.create_terms())];
         steps.into_iter().for_each(|step| apply_step(&mut harness, &mut ids, step));
-        // This block restarts the provisional extensions for the last time.
-        harness.commit_after(1);
         // An auction can be extended once more, and each one in the queue can wait for the previous one.
         for _ in 0..=ids.len() {
             apply_step(&mut harness, &mut ids, Step::CloseNext);

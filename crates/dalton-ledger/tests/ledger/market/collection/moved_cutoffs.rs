@@ -75,55 +75,6 @@ fn outage_of_a_day_defaults_no_rollover() {
     assert_eq!((scenario.list_statuses(), scenario.count_defaults()), (vec![Repaid], 0));
 }
 
-/// The loan matures before or after the provisional cutoff, which is 5 s after the block in the outage.
-#[test]
-fn restarted_extension_defaults_a_rollover_only_after_its_cancellation() {
-    let [a, b, ..] = MEMBERS;
-    for (outage_lead_ms, is_cancelled, expected) in
-        [(1000, false, Repaid), (6000, false, Repaid), (6000, true, Defaulted)]
-    {
-        let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
-        scenario.harness.set_credit_limit(a, 500);
-        let outage_ms = scenario.maturity_ms.subtract_ms(outage_lead_ms);
-        let mut terms = scenario.create_terms(HighestRateFirst, outage_ms);
-        terms.outage_rule = OutageRule::Extend { extension_ms: 5000 };
-        let id = scenario.create_auction(AUCTIONEER, terms);
-        scenario.harness.queue_bid(id, a, 0, 500, 0);
-        scenario.harness.commit_outage_block(outage_ms);
-        scenario.harness.commit_after(3000);
-        if is_cancelled {
-            assert_eq!(scenario.harness.commit_operation(0, create_cancellation(id)), Applied);
-            scenario.commit_maturity();
-        } else {
-            scenario.harness.close_auction(id);
-            scenario.harness.settle_auction(id);
-        }
-        assert_eq!(scenario.list_statuses(), [expected], "outage_lead_ms={outage_lead_ms}");
-    }
-}
-
-#[test]
-fn restart_that_keeps_the_provisional_cutoff_defaults_no_rollover() {
-    let [a, b, ..] = MEMBERS;
-    let mut scenario = Scenario::new(&[create_debt(a, b, 500)], [0; 5]);
-    scenario.harness.set_credit_limit(a, 500);
-    let outage_ms = scenario.maturity_ms.subtract_ms(1000);
-    let mut terms = scenario.create_terms(HighestRateFirst, outage_ms);
-    terms.outage_rule = OutageRule::Extend { extension_ms: 5000 };
-    let id = scenario.create_auction(AUCTIONEER, terms);
-    // Both blocks extend the auction to within 50 ms of this cutoff, so it moves there.
-    let cutoff_ms = outage_ms.add_ms(5025);
-    let announcement = Operation::AnnounceAuction { open_ms: Timestamp(0), cutoff_ms };
-    assert_eq!(scenario.harness.commit_operation(AUCTIONEER, announcement), Applied);
-    scenario.harness.queue_bid(id, a, 0, 500, 0);
-    for time_ms in [outage_ms, outage_ms.add_ms(25)] {
-        scenario.harness.commit_outage_block(time_ms);
-        assert_eq!(scenario.harness.get_auction(id).summary.cutoff_ms, cutoff_ms);
-    }
-    scenario.commit_maturity();
-    assert_eq!(scenario.list_statuses(), [Active]);
-}
-
 /// At 360% a year, 240,000 cents accrue 100 an hour.
 #[test]
 fn cancelled_rollover_defaults_at_the_end_of_its_grace_period_with_interest_from_the_maturity() {
