@@ -111,7 +111,7 @@ impl BatchExchange {
         }
     }
 
-    pub(super) fn discard_batch(
+    fn discard_batch(
         &mut self,
         env: &mut Environment,
         chain: &impl ChainView,

@@ -182,7 +182,6 @@ impl<A: Application> Replica<A> {
         if !matches!(
             message,
             Message::Stream(_)
-                | Message::Batch { .. }
                 | Message::Vote(_)
                 | Message::Status(_)
                 | Message::Keepalive
@@ -212,7 +211,7 @@ impl<A: Application> Replica<A> {
             Message::Batch { batch, signature, verifiers } => {
                 let received = ReceivedBatch { batch, signature, verifiers, received_at };
                 let arrival =
-                    self.batches.queue_whole_batch(&mut self.env, &self.chain, sender, received);
+                    self.batches.handle_batch(&mut self.env, &self.chain, sender, received);
                 self.handle_batch_arrival(arrival);
             }
             Message::Stream(message) => {
@@ -292,11 +291,7 @@ impl<A: Application> Replica<A> {
     pub fn handle_timers(&mut self) {
         for timer in Timer::ALL {
             if self.env.timers.take_if_due(timer, self.env.now.monotonic) {
-                // No batch of a pending block waits among the arrivals.
-                if !matches!(
-                    timer,
-                    Timer::Flush | Timer::FlushBids | Timer::Stream | Timer::Execute
-                ) {
+                if !matches!(timer, Timer::Flush | Timer::FlushBids | Timer::Stream) {
                     self.accept_arrivals();
                 }
                 match timer {
