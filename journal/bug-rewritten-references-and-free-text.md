@@ -31,3 +31,8 @@ A comment such as "the client has changed her mind", or the title "Importi in mi
 | Accept only neutral words, numbers and names | Chosen. A missing word costs one `--ignore-notes`, and no money |
 
 **What stays.** A remark that is written as a name passes: one word in a column of names, or capitalized words before `Bank` or after `by`.
+
+### Titles
+
+A model tester had 13 of 22 harmless titles refused, such as `Goldman Sachs` and `Auction bid form`, so users would always have passed the option. Titles and headings now accept unknown words, except where a unit is expected:
+after a preposition, beside a currency, in brackets, or in another script. Cells keep the strict rule. So a title that excludes the whole sheet in an unlisted word, or states a scale as a bare unlisted word, again gives only a warning.

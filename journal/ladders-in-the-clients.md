@@ -13,6 +13,9 @@ A ladder wins only with a version above every other of its bidder, and a transac
 
 Two clients that read the same version tie. An id starts with its expiry, so with equal lifetimes the later signature wins, as a user would expect.
 
+A model tester broke that twice. Python signed ladders for 115 s, so its older ladder beat a prepared one for 85 s; it now uses 30 s too. A proposal's expiry is rounded up, and can still win such a tie, which the loser reports.
+Two prepared files also get one version, so sending the first again undid the second. `auction send` may make no lookup, so it records an applied file beside it.
+
 A single bid's default stayed 1 unless there is a ladder. Taking the highest version plus one would have turned a repeated command from a harmless `stale_bid_version` into an amendment.
 Python's `place_bid` promises no lookup, so it learns of another client's ladder only from a stale result, and then sends once more.
 

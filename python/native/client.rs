@@ -162,7 +162,8 @@ impl Client {
         Ok(format_json(Vec::from_iter(bids.iter().zip(contents.map_err(convert_error)?))))
     }
 
-    fn list_skipped_ladders(
+    /// Returns the skipped ladders of a successful transaction, or the auctions that failed another.
+    fn list_unapplied_ladders(
         &self,
         py: Python,
         encoding: &[u8],
@@ -170,10 +171,23 @@ impl Client {
         timeout_s: f64,
     ) -> PyResult<String> {
         let transaction = decode_submission(encoding).map_err(to_format_error)?;
-        let arguments = Arc::new((transaction, parse_json(certificate)?));
+        let arguments = Arc::new((
+            transaction,
+            parse_json::<dalton_types::TransactionCertificate>(certificate)?,
+        ));
         self.wait_for_lookup(py, timeout_s, move |client| {
             let arguments = arguments.clone();
-            async move { client.list_skipped_ladders(&arguments.0, &arguments.1).await.map(format_json) }
+            async move {
+                let (transaction, certificate) = &*arguments;
+                match certificate.inclusion.entry.result.is_success() {
+                    true => {
+                        client.list_skipped_ladders(transaction, certificate).await.map(format_json)
+                    }
+                    false => {
+                        client.list_failed_ladders(transaction, certificate).await.map(format_json)
+                    }
+                }
+            }
         })
     }
 

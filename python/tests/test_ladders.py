@@ -99,7 +99,9 @@ def test_a_bank_replaces_8_ladders_of_15_steps(
         assert all(bid.award for bid in bids)
 
         # One late ladder fails all, and a late withdrawal only itself.
-        with pytest.raises(TransactionError, match="bid_late"):
+        with pytest.raises(
+            TransactionError, match=f"(?s)bid_late.*caused by auction {ids[-1].hex()}"
+        ):
             own_client.replace_ladders(server, [Ladder(id, create_steps(300)) for id in ids])
         assert own_client.list_own_bids(server, ids[1])[0].steps == create_steps(201)
         with pytest.raises(SkippedLaddersError) as caught:
@@ -194,6 +196,7 @@ def test_plain_http_replaces_ladders_and_returns_their_payloads(
     ids, endpoint = create_auctions(cluster, client, 8), cluster.endpoints[0]
     transaction = client.seal_ladders(bank, [Ladder(id, create_steps(100)) for id in ids])
     connection = HTTPConnection(urlsplit(endpoint.address).netloc)
+    assert transaction.body.expiry_ms < client.get_time_ms() + 35_000
     body = json.dumps({"transaction": transaction.encoding.hex(), "wait_ms": 20_000})
     connection.request("POST", "/v1/transactions", body)
     assert (
@@ -201,6 +204,8 @@ def test_plain_http_replaces_ladders_and_returns_their_payloads(
         == "bid_in_time"
     )
     connection.close()
+    with Client.from_files(cluster.genesis_file, key=cluster.operator, timeout_s=20) as auctioneer:
+        assert isinstance(auctioneer.get_transaction(transaction.id), Committed)
     path = f"/v1/auctions/{ids[7].hex()}/bids/{bank.public_key.hex()}/sealed"
     assert fetch_json(endpoint, path) is None
     answer = fetch_json(endpoint, path, cluster.create_token(0))

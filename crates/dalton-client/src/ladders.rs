@@ -2,7 +2,7 @@
 
 use dalton_sealing::{BidSealer, SealingError};
 use dalton_types::{
-    AuctionId, BidContent, BidSigner, ChainId, EventStatus, Ladder, LedgerEvent,
+    AuctionId, AuctionPhase, BidContent, BidSigner, ChainId, EventStatus, Ladder, LedgerEvent,
     MAX_KEYS_PER_ACCOUNT, MAX_LADDERS_PER_TRANSACTION, MAX_TRANSACTION_BYTES, Operation, PublicKey,
     SealedAuction, SkippedLadder, Transaction, TransactionCertificate, TransactionResult,
     get_encoded_size,
@@ -225,6 +225,48 @@ impl Client {
             StatementCursor { time_ms: header.time_ms, skipped_count: header.transaction_count };
         let lookup = self.find_skipped_ladders(transaction, start);
         timeout(self.0.lookup_timeout, lookup).await.map_err(|_| self.create_timeout_error())?
+    }
+
+    /// Returns the auctions to which the failing result of a transaction with ladders applies, judged
+    /// by the present state. It can be empty, as for a limit that all bidders share.
+    pub async fn list_failed_ladders(
+        &self,
+        transaction: &Transaction,
+        certificate: &TransactionCertificate,
+    ) -> Result<Vec<AuctionId>, LookupError> {
+        let (body, result) = (transaction.get_body(), certificate.inclusion.entry.result);
+        let (bidder, time_ms) = (body.sender, certificate.block.header.time_ms);
+        // An empty ladder fails a transaction only if all are empty.
+        let has_steps = body.operation.iter_ladders().any(|ladder| !ladder.payload.is_empty());
+        let ladders = body.operation.iter_ladders().filter(|it| it.payload.is_empty() != has_steps);
+        let mut auction_ids = Vec::new();
+        for ladder in Vec::from_iter(ladders) {
+            let auction = self.get_sealed_auction(ladder.auction_id).await?.value;
+            let is_cause = match (result, auction) {
+                (TransactionResult::UnknownAuction, None)
+                | (TransactionResult::StaleBidVersion, _) => true,
+                (TransactionResult::BidLate, Some(auction)) => {
+                    auction.summary.cutoff_ms <= time_ms
+                        || matches!(auction.phase, AuctionPhase::Voided { .. })
+                }
+                (TransactionResult::BidBeforeOpen, Some(auction)) => {
+                    time_ms < auction.summary.open_ms
+                }
+                (
+                    TransactionResult::BidderNotEligible,
+                    Some(SealedAuction { summary, terms, .. }),
+                ) => match terms.bidder_list.filter(|_| summary.auctioneer != bidder) {
+                    Some(number) => {
+                        (self.get_credit_line(summary.auctioneer, number, bidder).await?)
+                            .is_none_or(|line| line.limit_cents == 0)
+                    }
+                    None => summary.auctioneer == bidder,
+                },
+                _ => false,
+            };
+            auction_ids.extend(is_cause.then_some(ladder.auction_id));
+        }
+        Ok(auction_ids)
     }
 
     /// One validator could omit the event, so this reads the sender's stream to the block's end.

@@ -78,6 +78,7 @@ pub use probe::{probe_endpoint, probe_rules_version};
 pub use protocol::submitter::{Fanout, SubmitterStatistics};
 pub use stored_bids::{compute_first_bid_version, compute_ladder_version, open_stored_bids};
 pub use stream::BlockStream;
+pub use verifier::verify_certified_transaction;
 
 /// Compiles the example in the manual.
 #[cfg(doctest)]

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use dalton_types::{
-    BlockContent, BlockEntry, CERTIFICATE_VERSION, CertificateError, CertifiedHeader,
-    ConfigurationProof, ContentError, Height, MerkleTree, TransactionId, verify_block_time,
+    BlockContent, BlockEntry, CERTIFICATE_VERSION, CertificateError, CertifiedHeader, ChainContext,
+    ConfigurationProof, ContentError, Height, MerkleTree, Operation, Refusal, Transaction,
+    TransactionId, verify_block_time,
 };
 
 use crate::SharedConfigurations;
@@ -86,7 +87,8 @@ impl Verifier {
         let is_requested = certificate.inclusion.entry.id == id && transaction.get_id() == id;
         require_condition(is_requested, "the transaction has another id than the requested one")?;
         // The id does not cover the signature.
-        let is_signed = transaction.verify(&self.configurations.get_latest()).is_ok();
+        let is_signed =
+            verify_certified_transaction(transaction, &self.configurations.get_latest()).is_ok();
         require_condition(is_signed, "the transaction's signature is invalid")?;
         certificate.block = self.verify_header(certificate.block.clone())?;
         certificate.configurations = self.find_proofs(&certificate.block)?;
@@ -120,4 +122,18 @@ impl Verifier {
         )?;
         Ok(Block { certified, time_votes, entries })
     }
+}
+
+/// Acts as [`Transaction::verify`] for a transaction whose id a certificate proves. It also accepts
+/// an auctioneer's excerpt of ladders, which has that id and the signatures, but cannot be submitted.
+pub fn verify_certified_transaction(
+    transaction: &Transaction,
+    context: &ChainContext,
+) -> Result<(), Refusal> {
+    if !matches!(transaction.get_body().operation, Operation::LadderExcerpt { .. }) {
+        return transaction.verify(context);
+    }
+    let checks = Vec::from_iter(transaction.iter_signature_checks());
+    let is_signed = !checks.is_empty() && context.scheme.verify_all(&checks);
+    is_signed.then_some(()).ok_or(Refusal::InvalidSignature)
 }

@@ -16,7 +16,7 @@ use dalton_client::{
 use dalton_types::{
     AccountSigner, AuctionId, AuthorityError, DEFAULT_EXPIRY_MS, MAX_PROPOSAL_LIFETIME_MS,
     Operation, OperationProposal, PublicKey, Refusal, Signer, SkippedLadder, Timestamp,
-    Transaction, TransactionCertificate, TransactionId, ValidatorIndex,
+    Transaction, TransactionCertificate, TransactionId, TransactionResult, ValidatorIndex,
 };
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -134,16 +134,24 @@ impl Submission {
         }
     }
 
-    /// Acts as [`Self::create_report`], and then looks up which of several ladders had no effect.
+    /// Acts as [`Self::create_report`], and then looks up which ladders failed or were skipped.
     pub async fn create_full_report(self, client: &Client, interrupts: &mut Interrupts) -> Report {
-        let applied_ladders = match &self {
+        let certified_ladders = match &self {
             Self::Sent { transaction, .. } if transaction.get_body().operation.has_ladders() => {
                 self.get_certificate().map(|certificate| (transaction.clone(), certificate.clone()))
             }
             _ => None,
         };
         let mut report = self.create_report(client);
-        if let Some((transaction, certificate)) = applied_ladders {
+        let Some((transaction, certificate)) = certified_ladders else { return report };
+        if certificate.inclusion.entry.result == TransactionResult::ProposalAlreadyExecuted {
+            return report;
+        }
+        if report.status == ExitStatus::TransactionFailed {
+            let lookup = client.list_failed_ladders(&transaction, &certificate);
+            let auction_ids = interrupts.run_until_signal(lookup).await.and_then(Result::ok);
+            add_failed_ladders(&mut report, &auction_ids.unwrap_or_default());
+        } else {
             let lookup = client.list_skipped_ladders(&transaction, &certificate);
             match interrupts.run_until_signal(lookup).await {
                 Some(Ok(skipped)) => add_skipped_ladders(&mut report, &skipped),
@@ -498,6 +506,14 @@ pub fn save_certificate(mut report: Report, file: &CertificateFile, path: &Path)
         }
     }
     report
+}
+
+fn add_failed_ladders(report: &mut Report, auction_ids: &[AuctionId]) {
+    report
+        .text
+        .extend(auction_ids.iter().map(|id| format_field("Caused by", format!("auction {id}"))));
+    let text = "no ladder was applied in any auction, and all earlier bids stay";
+    report.add_field("FAILED", text, "failed_auctions", auction_ids);
 }
 
 fn add_skipped_ladders(report: &mut Report, skipped: &[SkippedLadder]) {

@@ -3,8 +3,10 @@
 import json
 import os
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from typing import Any
 
 from . import _native
 from .auctions import Open, SealedAuction
@@ -65,14 +67,15 @@ class BiddingClient(BaseClient):
         force: bool = False,
         send_at_ms: int | None = None,
     ) -> Transaction:
-        """Returns the one transaction of `replace_ladders`, which is signed as in `seal_bids`.
+        """Returns the one transaction of `replace_ladders`, signed as in `seal_bids` but for 30 s.
 
         It raises `FormatError` if a step breaks the terms, or if no transaction can hold them all.
         Without `force`, so does a step beyond the key's limits or the unused credit or exposure.
         """
         drafts = self._complete_drafts(key, ladders, key.public_key)
         operation, _ = seal_ladders(key, self.verifier.chain_id, drafts, force=force)
-        return self._sign_bids(key, [operation], send_at_ms)[0]
+        # Of two ladders with one version the later expiry wins, so all clients use one lifetime.
+        return self._sign_bids(key, [operation], send_at_ms, DEFAULT_LIFETIME_MS)[0]
 
     @share_deadline
     def replace_ladders(
@@ -83,7 +86,16 @@ class BiddingClient(BaseClient):
         Its subclass `SkippedLaddersError` means that only some ladders had an effect.
         """
         transaction = self.seal_ladders(key, ladders, force=force)
-        return self._check_ladders_applied(transaction, self.execute_transaction(transaction))
+        try:
+            outcome = self.execute_transaction(transaction)
+        except TransactionError as error:
+            if isinstance(error.outcome, Committed):
+                error.add_note("no ladder was applied in any auction, and all earlier bids stay")
+                with suppress(DaltonError):
+                    for auction_id in self._list_unapplied_ladders(transaction, error.outcome):
+                        error.add_note(f"caused by auction {auction_id}")
+            raise
+        return self._check_ladders_applied(transaction, outcome)
 
     @share_deadline
     def withdraw_all_bids(
@@ -120,9 +132,8 @@ class BiddingClient(BaseClient):
         self, transaction: Transaction, outcome: Committed
     ) -> list[SkippedLadder]:
         """Returns the stale ladders and the late withdrawals of a successful transaction."""
-        certificate, timeout_s = format_json(outcome.certificate), self._compute_remaining_s()
-        answer = self._native.list_skipped_ladders(transaction.encoding, certificate, timeout_s)
-        return [from_json(SkippedLadder, item) for item in json.loads(answer)]
+        answer = self._list_unapplied_ladders(transaction, outcome) if outcome.is_success else []
+        return [from_json(SkippedLadder, item) for item in answer]
 
     def list_own_bids(self, key: PrivateKey, auction_id: bytes) -> list[OwnBid]:
         """Returns the account's ladder and single bids in an open auction, decrypted locally."""
@@ -151,7 +162,7 @@ class BiddingClient(BaseClient):
         operations = seal_bids(key, chain_id, auction, bids)
         version = max((operation.version for operation in operations), default=0)
         self._bids.record_versions(auction_id, key.account, Versions(version))
-        return self._sign_bids(key, operations, send_at_ms)
+        return self._sign_bids(key, operations, send_at_ms, BID_LIFETIME_MS)
 
     @share_deadline
     def place_bid(self, key: PrivateKey, auction_id: bytes, bid: Bid) -> Committed:
@@ -229,17 +240,21 @@ class BiddingClient(BaseClient):
         raise NotFoundError(f"the ledger holds no sealed auction {auction_id.hex()}")
 
     def _sign_bids(
-        self, key: PrivateKey, operations: Iterable[Operation], send_at_ms: int | None
+        self,
+        key: PrivateKey,
+        operations: Iterable[Operation],
+        send_at_ms: int | None,
+        lifetime_ms: int,
     ) -> list[Transaction]:
         chain_id, process_id = self.verifier.chain_id, os.getpid()
         if send_at_ms is not None:
-            expiry_ms = send_at_ms + BID_LIFETIME_MS
+            expiry_ms = send_at_ms + lifetime_ms
             return [Transaction.sign(key, chain_id, bid, expiry_ms) for bid in operations]
 
         def sign_bid(bid: Operation) -> Transaction:
             if os.getpid() != process_id:
                 raise DaltonError("the unsigned bid belongs to the parent process; pass send_at_ms")
-            return Transaction.sign(key, chain_id, bid, self._estimate_time_ms() + BID_LIFETIME_MS)
+            return Transaction.sign(key, chain_id, bid, self._estimate_time_ms() + lifetime_ms)
 
         # Signing then needs no lookup.
         self._estimate_time_ms()
@@ -283,6 +298,12 @@ class BiddingClient(BaseClient):
             replace(it, version=take_version(it.auction.summary.id, key.account, it.version))
             for it in check_value(drafts, tuple[LadderDraft, ...])
         ]
+
+    def _list_unapplied_ladders(self, transaction: Transaction, outcome: Committed) -> Any:
+        certificate, timeout_s = format_json(outcome.certificate), self._compute_remaining_s()
+        return json.loads(
+            self._native.list_unapplied_ladders(transaction.encoding, certificate, timeout_s)
+        )
 
     def _check_ladders_applied(self, transaction: Transaction, outcome: Committed) -> Committed:
         try:

@@ -55,7 +55,7 @@ fn verify_content(context: &ChainContext, file: &AnyCertificate) -> Result<Repor
             if let Some(transaction) = transaction {
                 let is_certified = transaction.get_id() == certificate.inclusion.entry.id;
                 ensure!(is_certified, "the transaction is not the certified one");
-                transaction.verify(context)?;
+                dalton_client::verify_certified_transaction(transaction, context)?;
             }
             Ok(describe_certificate(context, certificate, transaction.as_ref()))
         }

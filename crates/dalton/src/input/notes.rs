@@ -1,7 +1,8 @@
 //! Free text in a table: its title, and the headings and cells of the columns that are not read.
 //!
 //! Such text can exclude a row or state a scale in any words, so no list of refused words is complete.
-//! It is therefore accepted only if it consists of neutral words, numbers and names. The user must
+//! A cell is therefore accepted only if it consists of neutral words, numbers and names. A title or a
+//! heading names anything, so it may have unknown words wherever no unit is expected. The user must
 //! confirm any other text.
 
 use anyhow::Result;
@@ -9,6 +10,7 @@ use anyhow::Result;
 use super::amount::split_currency;
 use super::descriptions::{DESCRIPTIVE_HEADINGS, LIVE_STATUSES, TRUE_VALUES, quote_text};
 use super::records::ensure_no_errors;
+use super::scale::split_unit_words;
 use super::table::{Table, has_listed_word, is_listed};
 
 /// No combination of these negates, postpones or scales anything.
@@ -18,9 +20,18 @@ const NEUTRAL_WORDS: &str = "a allotted amount amounts an and as at auction auct
     ladder ladders lend limit limits list maturity maximum member members minimum month months \
     my noncompetitive of offering on our overnight page phone placed prepared rate rates rev security sep \
     settlement sheet side source stage start state status table tender tenor term the tick today \
+    base core deposit funding hedge house in liquidity main normal own repo standard step \
     until urgent validators value version week weeks am pm utc cet \
     jan january feb february mar march apr april may jun june jul july aug august sept september \
     oct october nov november dec december monday tuesday wednesday thursday friday";
+/// These need confirmation even in a title, a heading or a name.
+const SUSPECT_WORDS: &str = "abandon* abort* annull* declined disabled drop dropped expired \
+    inactive invalid kill* not outdated pull pulled refused reject* removed rescind* retract* \
+    revoked ritirat* sample scrap* scratch* skip* stale stop stopped suspended template test unused \
+    bin duizend* ezer mii migliaia miles milhares milhões mkr tis tkr tuhat* tusen* tusind* tys";
+/// An unknown word after one of these, or beside a currency, may be a unit.
+const UNIT_PREPOSITIONS: &str = "em en i in per v w x";
+const CURRENCY_WORDS: &str = "dollar* euro euros franc francs kron* pound* yen";
 /// Each bounds a rate, although it has words that can exclude a row elsewhere.
 const NEUTRAL_PHRASES: [&str; 5] =
     ["do not go above", "do not go below", "at most", "at least", "hold to maturity"];
@@ -44,7 +55,7 @@ pub struct NoteArguments {
 /// Names each title cell, and each heading and cell at `unread_indexes`, that needs confirmation.
 pub fn check_notes(table: &Table, unread_indexes: &[usize]) -> Result<()> {
     let title_cells = table.title_rows.iter().flat_map(|row| {
-        let cells = row.cells.iter().filter(|cell| !is_neutral(cell));
+        let cells = row.cells.iter().filter(|cell| !is_label(cell));
         cells.map(|cell| (row.line, "the title".to_owned(), cell.as_str()))
     });
     let column_cells = unread_indexes.iter().flat_map(|&index| {
@@ -56,7 +67,7 @@ pub fn check_notes(table: &Table, unread_indexes: &[usize]) -> Result<()> {
             .filter(move |(_, cell)| !(has_names && is_name(cell) || is_neutral(cell)))
             .map(move |(line, cell)| (line, format!("column {}", quote_text(heading)), cell));
         let heading_cell = (table.header.line, "the header".to_owned(), heading);
-        (!is_neutral(heading)).then_some(heading_cell).into_iter().chain(cells)
+        (!is_label(heading)).then_some(heading_cell).into_iter().chain(cells)
     });
     ensure_no_errors(title_cells.chain(column_cells).map(|(line, location, cell)| {
         format!(
@@ -71,12 +82,45 @@ fn is_capitalized(word: &str) -> bool {
     word.starts_with(char::is_uppercase)
 }
 
+/// Accepts a title or a heading in the Latin script, unless a word is suspect or may be a unit.
+fn is_label(text: &str) -> bool {
+    let is_latin = |character: char| character.is_alphabetic() && character < '\u{250}';
+    let is_plain = |character: char| {
+        is_latin(character)
+            || character.is_ascii_digit()
+            || SEPARATORS.contains(character)
+            || "+|*!?".contains(character)
+    };
+    let words = split_unit_words(text);
+    let get_word =
+        |index: usize| words.get(index).map_or(String::new(), |word| word.to_lowercase());
+    let is_currency = |word: &str| {
+        matches!(split_currency(word), ("", Some(_))) || is_listed(word, CURRENCY_WORDS)
+    };
+    let may_be_unit = |(index, word): (usize, &String)| {
+        let (previous, next) = (get_word(index.wrapping_sub(1)), get_word(index + 1));
+        let is_beside_unit = is_currency(&previous)
+            || is_currency(&next)
+            || ["(", "["].iter().any(|bracket| text.contains(&format!("{bracket}{word}")));
+        !is_neutral_word(word)
+            && !is_currency(&get_word(index))
+            && (is_listed(&previous, UNIT_PREPOSITIONS)
+                || word.starts_with(|first: char| first.is_ascii_digit())
+                || is_beside_unit && !is_capitalized(word))
+    };
+    is_neutral(text)
+        || text.chars().all(is_plain)
+            && !has_listed_word(text, SUSPECT_WORDS)
+            && !words.iter().enumerate().any(may_be_unit)
+}
+
 /// Accepts one word, or several that are capitalized, as in "Bank of Oslo".
 fn is_name(cell: &str) -> bool {
     let words = Vec::from_iter(cell.split_whitespace());
     let is_part = |word: &&str| is_capitalized(word) || *word == "&" || is_neutral_word(word);
     let is_identifier = |word: &str| word.starts_with(char::is_alphanumeric) && !word.contains('(');
-    matches!(words[..], [word] if is_identifier(word)) || words.iter().all(is_part)
+    !has_listed_word(cell, SUSPECT_WORDS)
+        && (matches!(words[..], [word] if is_identifier(word)) || words.iter().all(is_part))
 }
 
 fn is_neutral(text: &str) -> bool {

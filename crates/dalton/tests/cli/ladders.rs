@@ -92,7 +92,11 @@ fn a_bank_replaces_8_ladders_of_15_steps_with_one_certificate() {
 
     // One late ladder fails all, and a late withdrawal only itself.
     write_sheet(&workspace, &ids, &create_steps(300, STEP_COUNT));
-    assert_eq!(workspace.run_json(3, SEND)["result"], "bid_late");
+    let report = workspace.run_json(3, SEND);
+    assert_eq!(
+        (&report["result"], &report["failed_auctions"]),
+        (&json!("bid_late"), &json!([ids[7]]))
+    );
     assert_eq!(show_bids(&workspace, &ids[1])["ladder"]["steps"], json!(steps));
     let withdraw = "auction withdraw --all --key alice.key";
     let report =
@@ -158,6 +162,7 @@ fn ladders_can_be_prepared_proposed_and_sealed_by_a_hardware_key() {
         "{text}"
     );
     assert_eq!([get_steps(&ids[0]), get_steps(&ids[1])], [json!(newer), json!(prepared)]);
+    workspace.assert_error(1, "auction send prepared.json --key alice.key", "have been applied");
 
     crate::accounts::create_token(&workspace);
     let hardware_key = format!("'{}'", crate::accounts::HSM_KEY);
@@ -222,4 +227,34 @@ fn the_rust_client_amends_8_ladders_without_a_lookup() {
             assert_eq!(contents.unwrap(), [Some(create_steps(200, STEP_COUNT))]);
         }
     });
+}
+
+#[test]
+fn an_auctioneer_verifies_its_excerpt_and_a_failure_names_its_auction() {
+    let workspace = Workspace::new();
+    let _testnet = workspace.start_testnet(1);
+    let mut ids = create_auctions(&workspace, 2, "+1h");
+    write_sheet(&workspace, &ids, &create_steps(100, STEP_COUNT));
+    let id = get_text(&workspace.run_json(0, SEND)["transaction_id"]);
+    let report = workspace
+        .run_json(0, &format!("transaction get {id} --key operator.key --certificate a.json"));
+    assert_eq!(report["transaction"]["body"]["operation"]["kind"], "ladder_excerpt");
+    workspace.run_json(0, "verify a.json");
+    workspace
+        .write_file("b.json", workspace.read_file("a.json").replace(&ids[0], &"ab".repeat(32)));
+    workspace.run_json(6, "verify b.json");
+
+    workspace
+        .run_json(0, "auction credit --bidder-list 1 --limit operator.key:1 --key operator.key");
+    ids.extend(create_auctions(&workspace, 1, "+1h --bidder-list 1"));
+    write_sheet(&workspace, &ids, &create_steps(200, STEP_COUNT));
+    assert_eq!(workspace.run_json(3, SEND)["failed_auctions"], json!([ids[2]]));
+    workspace.run_json(0, &format!("auction cancel {} --key operator.key", ids[1]));
+    write_sheet(&workspace, &ids[..2], &create_steps(200, STEP_COUNT));
+    let text = workspace.run_text(3, SEND);
+    assert!(
+        text.contains(&format!("auction {} is VOIDED", ids[1])) && !text.contains("Safe until"),
+        "{text}"
+    );
+    assert!(text.contains("Caused by") && text.contains("all earlier bids stay"), "{text}");
 }

@@ -45,7 +45,7 @@ pub async fn replace_ladders(
         }
     }
     let descriptions = Vec::from_iter(drafts.iter().map(LadderDraft::get_content));
-    let cutoffs = Vec::from_iter(drafts.iter().map(|draft| draft.auction.summary.cutoff_ms));
+    let auctions = Vec::from_iter(drafts.iter().map(|draft| draft.auction));
 
     let (chain_id, is_proposing) = (client.get_context().chain_id, session.is_proposing());
     let seal = move |key| match is_proposing {
@@ -56,8 +56,16 @@ pub async fn replace_ladders(
     session.ladder_disclosures = session.run_lookup(client.prove_disclosures(disclosures)).await?;
 
     let now_ms = session.get_cluster_time().await?;
-    let cutoff_ms = cutoffs.into_iter().min().expect("sealing needs a ladder");
-    output.print_notice(&format_deadline(now_ms, cutoff_ms, safe_lead));
+    let cutoffs = auctions.iter().map(|auction| auction.summary.cutoff_ms);
+    let cutoff_ms = cutoffs.min().expect("sealing needs a ladder");
+    output.print_notice(
+        &match auctions.iter().find(|auction| auction.phase != AuctionPhase::Open) {
+            Some(ended) => {
+                format!("warning: auction {} is {}", ended.summary.id, format_phase(ended.phase))
+            }
+            None => format_deadline(now_ms, cutoff_ms, safe_lead),
+        },
+    );
     let mut report = match prepared_path {
         Some(path) => save_operations(&mut session, path, cutoff_ms, vec![operation]).await?,
         None => session.submit_operation(operation).await?,

@@ -78,8 +78,35 @@ fn describe_operation(operation: &Operation) -> String {
 }
 
 impl SendArguments {
+    /// A ladder that is signed again wins the tie with an amendment of the same version, so a file of
+    /// ladders is applied only once. `FILE.sent` records their root, because another file can get the path.
     pub async fn run(self, output: Output) -> Result<Report> {
         let file = PreparedFile::load(&self.file).context("nothing was submitted")?;
+        let root =
+            file.transactions.iter().find_map(|it| it.get_body().operation.compute_ladder_root());
+        let Some(root) = root.map(|root| root.to_string()) else {
+            return self.send_file(output, file).await;
+        };
+        let marker_path = self.file.with_added_extension("sent");
+        ensure!(
+            !std::fs::read_to_string(&marker_path).is_ok_and(|text| text == root),
+            "nothing was submitted: {} shows that these ladders have been applied, and sending them \
+             again could undo a later amendment; to return to them, send their sheet",
+            marker_path.display()
+        );
+        let report = self.send_file(output, file).await?;
+        if report.json["result"] == "bid_in_time"
+            && let Err(error) = std::fs::write(&marker_path, root)
+        {
+            let path = marker_path.display();
+            output.print_notice(&format!(
+                "warning: cannot write {path} ({error}); do not send the file again"
+            ));
+        }
+        Ok(report)
+    }
+
+    async fn send_file(self, output: Output, file: PreparedFile) -> Result<Report> {
         // With a lead there is time to measure the round trips again.
         let round_trips = if self.lead.is_none() { file.get_round_trips() } else { <_>::default() };
         let mut session = self.submission.open_session_with_round_trips(output, round_trips)?;
