@@ -19,3 +19,15 @@ We found no lost message or outdated state. No fix was attempted: a longer timeo
 and would lengthen [recoveries under Byzantine leaders](bug-successive-byzantine-leaders.md).
 
 **Test.** `single-holder-distant-cutoff.toml` is expected to fail, with 2.3 s. Its other seeds from 1 to 10 pause for 0.5 to 1.7 s.
+
+## With 50 ms blocks
+
+With the [groups of ids](protocol-thread-in-a-peak.md) that were later reverted, `single-holder-distant-cutoff` paused for 2,304 ms with 50 ms blocks, where 0.6.0 takes 1,267, and the view timed out.
+Twenty other seeds passed on both builds, so the comparison took seeds 1 to 160:
+
+| Build | Seeds over 2 s, with their gaps in ms |
+| --- | --- |
+| 0.6.0 | 43 (2,930), 139 (4,073) |
+| c7c31371 | 2 (2,304), 42 (4,167), 46 (2,163), 124 (2,582), 139 (4,081) |
+
+So the bug is older. Five against two in 160 does not show that it became more frequent, and does not rule that out.

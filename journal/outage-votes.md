@@ -1,5 +1,10 @@
 # One outage rule per auction
 
+**This rule is built, but reverted by 65beb72b.** Only the section on ladders applies to the product. With the rule, `chaos-successive-fetch-timeouts` with 64 validators recovers in 3,476 ms,
+or 3,589 together with the grouped verification of ids. Its known failure is bounded at 3,100, and 0.6.0 takes 3,097. In the traced run, view 8's leader needs 740 ms for the oldest certificate of an announced auction, and the next two views fail too.
+One seed costs 11 CPU minutes, so other seeds were not compared. With both changes, 117 of the 193 variants with 64 validators ran and passed, and the mark `recovery_net_max_ms` of `chaos-seed-9200231` could go.
+Shorten that recovery, or show with 20 seeds that 0.6.0 is as slow, and then revert that commit.
+
 **Problem.** A close had one status, so a validator without a quorum had to decide for all auctions at once whether to vote. It decided from its committed state, which is stale in an outage.
 
 | Case | Result in 0.6.0 |

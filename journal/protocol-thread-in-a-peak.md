@@ -1,5 +1,9 @@
 # Less work on the protocol thread in a cutoff's peak
 
+**The first two rows of the table, the groups of ids, are reverted by dd4dc39b.** The figures for all changes and those on machines include them. With them, `censorship-with-lossy-voters` with 64 validators had a p99 of 4,280 ms,
+against the bound of 3,500 on its known failure. That scenario has no bid, so the likely cause is that `Timer::Execute` no longer ends a group; this was not confirmed. They also changed the timing of `single-holder-batches`
+and of [`single-holder-distant-cutoff`](bug-single-holder-pauses-commits.md#with-50-ms-blocks), which then needed marks. Without them and the outage rule, the simulated timing is that of 0.6.0.
+
 ## Problem
 
 On 64 machines, 30,000 bids raised the worst second's p99 from 614 ms to between 900 and 1,605. The protocol thread took over 0.8 cores before the cutoff, while half of each machine was idle.
